@@ -143,22 +143,28 @@ int ff_send_message(ff_cluster* cluster, uint32_t destination_id, const void* da
 /* Returns the size of the next message and stores its sender in *source_id, unless that is NULL.
  * A message larger than `capacity` gives -EMSGSIZE and stays queued. A running clone's message
  * stays queued while etcd is unreachable; the call can then exceed its timeout by a second. Without
- * a timeout, it returns -EHOSTDOWN once every other member has failed or exited. */
+ * a timeout, it returns -EHOSTDOWN once no message can arrive: every other member has failed or
+ * exited, or the parent has, and the remaining clones only wait in such calls. */
 ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
                            int timeout_ms);
 
-/* The same without etcd, so that it can return a message of a superseded attempt. */
+/* The same for a member that divides a wait without a timeout into several short calls. */
+ssize_t ff_poll_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
+                        int timeout_ms);
+
+/* ff_receive_message without etcd, so that it can return a message of a superseded attempt. */
 ssize_t ff_receive_unfenced_message(ff_cluster* cluster, uint32_t* source_id, void* buffer,
                                     size_t capacity, int timeout_ms);
 
 /* The n-th call returns when all members, the parent included, have made their n-th call, or with
  * -EHOSTDOWN when a member became final without making it. A call that timed out does not count:
  * the next one waits for the same barrier. A restarted clone does not wait at completed barriers.
- */
+ * Once all members have tried this barrier, a fault can leave the outcome of a call unknown. Only
+ * then does it outlast its timeout, until the daemon and etcd answer. */
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms);
 
-/* The same for a member that waits in several short calls: after -ETIMEDOUT it stays at the
- * barrier, until a call of ff_wait_barrier times out. */
+/* The same for a member that waits in several short calls: after -ETIMEDOUT it can stay at the
+ * barrier. It must repeat the call, or give up with a call of ff_wait_barrier that times out. */
 int ff_poll_barrier(ff_cluster* cluster, int timeout_ms);
 
 /* ---- Tasks ----

@@ -102,6 +102,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_kill_clones": (c_int, c_void_p),
     "ff_send_message": (c_int, c_void_p, c_uint32, c_void_p, c_size_t),
     "ff_receive_message": (c_ssize_t, c_void_p, POINTER(c_uint32), c_void_p, c_size_t, c_int),
+    "ff_poll_message": (c_ssize_t, c_void_p, POINTER(c_uint32), c_void_p, c_size_t, c_int),
     "ff_wait_barrier": (c_int, c_void_p, c_int),
     "ff_poll_barrier": (c_int, c_void_p, c_int),
     "ff_open_task_queue": (

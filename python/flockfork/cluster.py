@@ -138,14 +138,10 @@ class Cluster:
         source_id = ctypes.c_uint32()
         buffer = ctypes.create_string_buffer(capacity)
         sizes: list[int] = []
-        receive = partial(library.ff_receive_message, self.handle, source_id, buffer, capacity)
-
-        def check_senders() -> None:
-            if timeout is None and b"every other member has ended" in library.ff_get_last_error():
-                check_result(-errno.EHOSTDOWN)
-
+        function = library.ff_poll_message if timeout is None else library.ff_receive_message
+        receive = partial(function, self.handle, source_id, buffer, capacity)
         try:
-            sizes += [wait_interruptibly(receive, timeout, check_senders, keep_result=sizes.append)]
+            sizes += [wait_interruptibly(receive, timeout, keep_result=sizes.append)]
             return source_id.value, ctypes.string_at(buffer, sizes[0])
         except BaseException:
             for size in sizes:

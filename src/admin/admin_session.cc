@@ -28,10 +28,12 @@ constexpr Duration kMaxReadInterval = 1s;
 // A kill request waits this long for the processes to end. A host that is cut off ends them later.
 constexpr Duration kExitTimeout = 5s;
 
-// Returns an empty name if the attempt never had a host.
+// Returns an empty name if the attempt never had a host, or the record omits it.
 std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
-  if (attempt >= 1 && std::cmp_less_equal(attempt, clone.earlier_attempts_size())) {
-    return clone.earlier_attempts(static_cast<int>(attempt) - 1).host_name();
+  uint32_t attempt_number = 1;
+  for (const proto::EarlierAttempt& earlier : clone.earlier_attempts()) {
+    if (attempt_number == attempt) return earlier.host_name();
+    attempt_number += 1 + earlier.omitted_successor_count();
   }
   return attempt == clone.attempt() ? clone.host().name() : "";
 }
@@ -322,9 +324,10 @@ absl::Status AdminSession::ChangeHost() {
   FF_ASSIGN_OR_RETURN(const auto replicas,
                       ForkCatalog(context_.etcd).ListReplicas(host_name, GetEtcdDeadline()));
   if (!replicas.empty()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "host %s still has %d result replicas, among them one of fork %s; drain it first",
-        host_name, replicas.size(), replicas.front().fork_id));
+    return absl::FailedPreconditionError(
+        absl::StrFormat("host %s still has %d result replicas, among them one of fork %s; drain it "
+                        "first, or give up results that no other host has with `flockfork remove`",
+                        host_name, replicas.size(), replicas.front().fork_id));
   }
   return catalog.ForgetHost(host_name, GetEtcdDeadline());
 }

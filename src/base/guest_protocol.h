@@ -50,9 +50,12 @@ enum class Operation : uint32_t {
   kSendMessage = 4,
   // Reads capacity and timeout_ms. Reply: value is the source ID and the payload is the message.
   // With -EMSGSIZE, value is the size of the message. The message leaves the mailbox only once the
-  // guest has acknowledged the reply with one byte.
+  // guest has acknowledged the reply with one byte. offset can be kIsPoll.
   kReceiveMessage = 5,
-  // Reads timeout_ms. The guest acknowledges a success as for kReceiveMessage.
+  // Reads timeout_ms, and the flags below in offset. The guest acknowledges a success as for
+  // kReceiveMessage. A reply with the value kArrivalProposal can precede it. The member arrives
+  // only
+  // if the guest acknowledges that one, after which only the daemon can time the call out.
   kWaitBarrier = 6,
   // Payload: the result. The library sends the contents of a file as chunks instead: payload_bytes
   // is kChunkedPayload, each chunk follows its uint64_t size, and size 0 ends the result. A stream
@@ -97,6 +100,12 @@ enum class Operation : uint32_t {
   kOpenScratchFile = 31,
 };
 
+// The call is one of several that form a longer wait.
+inline constexpr uint64_t kIsPoll = 1;
+// The guest has acknowledged kArrivalProposal in an earlier call with kIsPoll.
+inline constexpr uint64_t kMayHaveArrived = 2;
+inline constexpr int64_t kArrivalProposal = 1;
+
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
 
 inline constexpr uint64_t kChunkedPayload = UINT64_MAX;
@@ -118,6 +127,9 @@ struct Reply {
   int64_t value = 0;
 };
 
+// Reply::value of an error that the daemon sends before it has read the request, and that can pass.
+inline constexpr int64_t kMayRetry = -1;
+
 // The payload of the reply to kStartProcess that follows a successful exit.
 struct ProcessUsage {
   uint64_t cpu_us = 0;
@@ -130,8 +142,10 @@ inline constexpr uint32_t kNoStandby = 2;
 inline constexpr uint32_t kDetachDescriptors = 4;
 inline constexpr uint32_t kElastic = 8;
 inline constexpr uint32_t kCallingThread = 16;
+// Not in flockfork.h. For a job that forks again, and for the jobs of a resident parent.
+inline constexpr uint32_t kIgnoreDrain = 64;
 inline constexpr uint32_t kAllForkFlags =
-    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic | kCallingThread;
+    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic | kCallingThread | kIgnoreDrain;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {

@@ -12,7 +12,10 @@ absl::StatusOr<PeerIdentity> GetPeerIdentity(int socket_fd) {
   if (getsockopt(socket_fd, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
     return MakeErrnoError("getsockopt(fd=%d, SO_PEERCRED) failed", socket_fd);
   }
-  return PeerIdentity{.pid = credentials.pid, .uid = credentials.uid, .gid = credentials.gid};
+  return PeerIdentity{.pid = credentials.pid,
+                      .uid = credentials.uid,
+                      .gid = credentials.gid,
+                      .accept_time = Clock::now()};
 }
 
 }  // namespace flockfork

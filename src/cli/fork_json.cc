@@ -57,6 +57,9 @@ Json DescribeClone(int clone_id, const proto::MemberRecord& clone) {
                                 {"started_at", FormatTime(attempt.started_unix_us())},
                                 {"ended_at", FormatTime(attempt.ended_unix_us())}});
     AddUsage(attempt, earlier_attempts.back());
+    if (attempt.omitted_successor_count() > 0) {
+      earlier_attempts.back()["omitted_successor_count"] = attempt.omitted_successor_count();
+    }
   }
   Json description = {
       {"clone_id", clone_id},
@@ -174,7 +177,10 @@ void PrintForkTables(const Json& fork) {
   };
   for (const Json& clone : fork["members"]) {
     size_t attempt_number = 0;
-    for (const Json& attempt : clone["earlier_attempts"]) add_row(clone, attempt, ++attempt_number);
+    for (const Json& attempt : clone["earlier_attempts"]) {
+      add_row(clone, attempt, ++attempt_number);
+      attempt_number += attempt.value("omitted_successor_count", 0U);
+    }
     add_row(clone, clone, clone["attempt"]);
   }
   std::cout << '\n';

@@ -47,7 +47,7 @@ Json DescribeProgress(const proto::ForkSummary& summary, const proto::ForkDetail
   for (int clone_id = 1; clone_id < fork.members_size(); ++clone_id) {
     const proto::MemberRecord& clone = fork.members(clone_id);
     ++clone_counts[clone.state()];
-    restart_count += clone.earlier_attempts_size();
+    restart_count += clone.attempt() - 1;
     if (clone.has_paging()) ++reporting_count;
     delivered_bytes += clone.paging().received_bytes() + clone.paging().reused_bytes();
   }

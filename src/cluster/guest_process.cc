@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -14,6 +15,7 @@
 
 #include "base/fd_wait.h"
 #include "base/index_id.h"
+#include "base/kernel_version.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/socket_io.h"
@@ -43,6 +45,11 @@ absl::Status MakeExitedError(pid_t pid) {
       EPERM, absl::StrFormat("process %d, which opened the connection, has exited", pid));
 }
 
+bool HasTwoFreeDescriptors(int open_fd) {
+  const UniqueFd first(fcntl(open_fd, F_DUPFD_CLOEXEC, 0));
+  return UniqueFd(fcntl(open_fd, F_DUPFD_CLOEXEC, 0)).IsValid();
+}
+
 absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) {
   int peer_pidfd = -1;
   socklen_t size = sizeof peer_pidfd;
@@ -51,13 +58,15 @@ absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) 
     if (getsockopt(socket_fd, SOL_SOCKET, kPeerPidfdOption, &peer_pidfd, &size) == 0) {
       return UniqueFd(peer_pidfd);
     }
+    if (errno == ENOPROTOOPT && !HasTwoFreeDescriptors(socket_fd)) errno = EMFILE;
     if (errno != EMFILE || Clock::now() >= deadline) break;
   }
   if (errno == ESRCH || errno == EINVAL) return MakeExitedError(peer.pid);
+  if (errno == EMFILE) return MakeGuestError(EMFILE, "flockforkd is at its limit of descriptors");
   if (errno != ENOPROTOOPT) return MakeErrnoError("getsockopt(SO_PEERPIDFD) failed");
 
-  // The PID may have been reused while the connection waited for accept(2). That gains nothing if
-  // the connection's user controls the new process anyway.
+  // The PID may have been reused while the connection waited for accept(2). This excludes
+  // the processes of other users, and MayActAs the rest.
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(peer.pid));
   FF_ASSIGN_OR_RETURN(const std::string status, ReadProcFile(peer.pid, "status"));
   for (const absl::string_view uid : SplitWords(FindField(status, "Uid"))) {
@@ -115,9 +124,25 @@ std::string ReadIndexId(pid_t pid) {
 
 }  // namespace
 
+absl::StatusOr<TimePoint> FlushAcceptQueue(const std::string& socket_path, TimePoint deadline) {
+  if (!IsKernelOlderThan(6, 5)) return TimePoint::min();
+  UniqueFd connection;
+  const int error = ConnectUnixSocket(socket_path.c_str(), connection);
+  if (error == -ENOENT || error == -ECONNREFUSED) return Clock::now();
+  if (error != 0) return absl::ErrnoToStatus(-error, "connecting to " + socket_path);
+  shutdown(connection.Get(), SHUT_WR);
+  if (WaitForFdEvents(connection.Get(), POLLIN, deadline)) return Clock::now();
+  return absl::DeadlineExceededError(socket_path + " accepts no connection");
+}
+
 absl::StatusOr<GuestProcess> GuestProcess::OpenPeer(int socket_fd, const PeerIdentity& peer) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPeerPidfd(socket_fd, peer));
   return GuestProcess(peer, std::move(pidfd));
+}
+
+absl::StatusOr<GuestProcess> GuestProcess::OpenByPid(const PeerIdentity& identity) {
+  FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(identity.pid));
+  return GuestProcess(identity, std::move(pidfd));
 }
 
 absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoint deadline) const {

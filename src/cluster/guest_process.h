@@ -27,6 +27,10 @@ absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid);
 // See GuestProcess::ReadStartId. Returns NotFound if no process has `pid`.
 absl::StatusOr<std::string> ReadProcessStartId(pid_t pid);
 
+// Returns an accept_time that the connections to `socket_path` have only if they are made after
+// this call. See GuestProcess::MayActAs.
+absl::StatusOr<TimePoint> FlushAcceptQueue(const std::string& socket_path, TimePoint deadline);
+
 // The process that opened a guest connection. A connection can outlive its process, and the kernel
 // then reuses `pid`. So whatever is looked up by `pid` belongs to this process only if
 // CheckIsRunning succeeds afterwards. Immutable.
@@ -34,6 +38,8 @@ class GuestProcess : public PeerIdentity {
  public:
   // `peer` is the result of GetPeerIdentity(socket_fd).
   static absl::StatusOr<GuestProcess> OpenPeer(int socket_fd, const PeerIdentity& peer);
+  // Returns whichever process has `identity.pid` now.
+  static absl::StatusOr<GuestProcess> OpenByPid(const PeerIdentity& identity);
 
   // Returns the child of this process that echoes a byte on the connection `socket_fd`.
   absl::StatusOr<GuestProcess> IdentifyChild(int socket_fd, TimePoint deadline) const;
@@ -42,6 +48,12 @@ class GuestProcess : public PeerIdentity {
   absl::Status CheckIsRunning() const;
   // Returns false once either has exited.
   bool IsSameProcess(const GuestProcess& other) const;
+  // IsSameProcess for the rights that `owner` has obtained through its connection. Before Linux
+  // 6.5, the connection of an exited process resolves to a later process with its PID, but it is
+  // accepted before all connections of that process.
+  bool MayActAs(const GuestProcess& owner) const {
+    return accept_time >= owner.accept_time && IsSameProcess(owner);
+  }
 
   // Returns the result of ListPidNamespaces, or nothing if the process has exited.
   std::vector<ino_t> ListNamespaces() const;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <future>
 
 #include "admin/admin_server.h"
 #include "admin/parents/parent_service.h"
@@ -26,6 +27,7 @@
 #include "daemon/container_socket.h"
 #include "daemon/guest_session.h"
 #include "daemon/pager_setup.h"
+#include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
 #include "deployment/etcd_quota.h"
 #include "process/platform.h"
@@ -192,6 +194,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });
+
+  const auto parent_recovery =
+      std::async(std::launch::async, [&] { RecoverAllParents(context, table); });
+  parent_recovery.wait_for(200ms);  // Usually enough for the recent forks, which come first.
 
   const auto serve = [&]() -> absl::Status {
     const auto admin_server =

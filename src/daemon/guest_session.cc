@@ -2,6 +2,7 @@
 
 #include <flockfork.h>
 
+#include "base/fd_wait.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
@@ -9,6 +10,7 @@
 #include "cluster/launch/fork_record.h"
 #include "cluster/resources/call_cpu_charge.h"
 #include "daemon/fork_check.h"
+#include "daemon/parent_recovery.h"
 #include "daemon/process_session.h"
 #include "daemon/task_queue_calls.h"
 #include "daemon/task_session.h"
@@ -116,10 +118,7 @@ class GuestSession {
       case Operation::kReceiveUnfencedMessage:
         return ServeReceiveMessage(*member);
       case Operation::kWaitBarrier:
-        FF_RETURN_IF_ERROR(CheckCanCommunicate(*member));
-        return member->WaitBarrier(
-            limit_, [this] { return connection_.DeliverReply(); },
-            /*keeps_arrival=*/request_.offset != 0);
+        return ServeWaitBarrier(*member);
       case Operation::kCommitResult:
         return ServeCommitResult(*member);
       case Operation::kJoinClones:
@@ -222,7 +221,8 @@ class GuestSession {
                attempt && attempt->GetMember()->GetIdentity().fork_id == request_.fork_id) {
       const auto verify_clone = MakeVerifier(attempt);
       FF_ASSIGN_OR_RETURN(const auto worker, tasks_.GetWorker(std::exchange(attempt, nullptr)));
-      if (connection_.SendReply().ok()) ServeCloneSession(connection_, *worker, verify_clone);
+      if (connection_.SendReply().ok())
+        ServeCloneSession(connection_, *worker, verify_clone, FindCallerCgroup());
       return absl::OkStatus();
     } else {
       FF_RETURN_IF_ERROR(FindCaller().status());
@@ -267,12 +267,10 @@ class GuestSession {
       own_fork = ReadOwnFork();
     }
     FF_ASSIGN_OR_RETURN(const ForkState state, std::move(own_fork));
-    if (!state.IsCommitted()) return MakeGuestError(EINVAL, "the fork is not committed");
-    MemberIdentity identity = GetParentIdentity(state.record);
-    identity.is_recovered = true;
-    const ForkParticipant::Reference participant = table_.JoinFork(request_.fork_id);
-    participant->AttachParent(guest_, identity);
-    if (auto member = participant->FindMemberByProcess(guest_)) return member;
+    if (!state.IsCommitted() && !state.record.is_elastic()) {
+      return MakeGuestError(EINVAL, "the fork is not committed");
+    }
+    if (auto member = RecoverParent(table_, state.record, guest_)) return member;
     return MakeGuestError(EINVAL, "the handle is closed");
   }
 
@@ -320,8 +318,11 @@ class GuestSession {
 
   absl::Status ServeReceiveMessage(LocalMember& member) {
     FF_RETURN_IF_ERROR(CheckCanCommunicate(member));
-    const bool is_fenced = request_.operation == Operation::kReceiveMessage;
-    return member.GetMessenger().ReceiveMessage(limit_, is_fenced, [this](const Message& message) {
+    const Messenger::Receiver receiver{
+        .pid = guest_.pid,
+        .is_fenced = request_.operation == Operation::kReceiveMessage,
+        .waits_without_limit = request_.timeout_ms < 0 || IsPoll()};
+    return member.GetMessenger().ReceiveMessage(limit_, receiver, [this](const Message& message) {
       const size_t size_bytes = message.data.size();
       if (size_bytes <= request_.capacity) {
         return connection_.DeliverReply(message.source_id, std::as_bytes(std::span(message.data)));
@@ -332,6 +333,28 @@ class GuestSession {
                                     request_.capacity));
     });
   }
+
+  absl::Status ServeWaitBarrier(LocalMember& member) {
+    const bool may_have_arrived = (request_.offset & guest_protocol::kMayHaveArrived) != 0;
+    if (absl::Status status = CheckCanCommunicate(member); !status.ok()) {
+      // EHOSTDOWN would say that the barrier opens for no member.
+      return may_have_arrived ? MakeGuestError(ECONNRESET, status.message()) : status;
+    }
+    MemberBarrier::Call call{.send_reply = [this] { return connection_.DeliverReply(); },
+                             .is_poll = IsPoll()};
+    if (request_.timeout_ms >= 0 && !may_have_arrived) {
+      call.propose_arrival = [this] {
+        return connection_.DeliverReply(guest_protocol::kArrivalProposal);
+      };
+    }
+    // A cancelled call only stops writing, because it waits for the withdrawal.
+    limit_.is_abandoned = [this] {
+      return WaitForFdEvents(connection_.GetFd(), POLLRDHUP, Clock::now());
+    };
+    return member.GetBarrier().WaitBarrier(limit_, call);
+  }
+
+  bool IsPoll() const { return (request_.offset & guest_protocol::kIsPoll) != 0; }
 
   absl::Status ServeJoinClones(LocalMember& member) {
     FF_ASSIGN_OR_RETURN(const size_t succeeded_count, member.JoinClones(limit_));
@@ -368,7 +391,10 @@ class GuestSession {
 void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService& tasks,
                     const PeerIdentity& peer, GuestConnection& connection) {
   const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
-  if (!guest.ok()) return connection.SendError(guest.status());
+  if (!guest.ok()) {
+    const bool may_retry = absl::IsResourceExhausted(guest.status());
+    return connection.SendError(guest.status(), may_retry ? guest_protocol::kMayRetry : 0);
+  }
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
   if (request.ok()) {
     GuestSession(context, table, tasks, *guest, connection, *request).ServeCall();

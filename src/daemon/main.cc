@@ -4,9 +4,12 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
+#include <new>
+#include <thread>
 
 #include "base/next_definition.h"
 #include "base/thread_start.h"
+#include "base/time.h"
 #include "daemon/daemon.h"
 
 // NOLINTBEGIN(*-identifier-naming,*-reserved-identifier,cert-dcl*,*-parameter-name)
@@ -25,6 +28,23 @@ extern "C" [[gnu::visibility("default")]] int pthread_create(pthread_t* thread,
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier,cert-dcl*,*-parameter-name)
 
+namespace flockfork {
+namespace {
+
+// Lets operator new try again while other calls free their buffers. It must not allocate.
+void WaitForMemory() {
+  constexpr Duration kAllocationTimeout = 10s;
+  thread_local TimePoint deadline;
+  thread_local TimePoint last_failure_time;
+  const TimePoint now = Clock::now();
+  if (now - std::exchange(last_failure_time, now) > 1s) deadline = now + kAllocationTimeout;
+  if (now > deadline) throw std::bad_alloc();
+  std::this_thread::sleep_for(10ms);
+}
+
+}  // namespace
+}  // namespace flockfork
+
 int main(int argc, char** argv) {
   CLI::App app("The Flockfork daemon of one host", "flockforkd");
   std::string config_path = flockfork::kDefaultConfigPath;
@@ -32,6 +52,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", FLOCKFORK_VERSION);
   CLI11_PARSE(app, argc, argv);
 
+  std::set_new_handler(flockfork::WaitForMemory);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("flockforkd"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
 

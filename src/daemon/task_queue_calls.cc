@@ -1,5 +1,6 @@
 #include "daemon/task_queue_calls.h"
 
+#include "base/task_protocol.h"
 #include "cluster/guest_error.h"
 
 namespace flockfork {
@@ -8,6 +9,12 @@ absl::Status ServeOpenTaskQueue(const GuestCall& call, TaskService& tasks) {
   FF_ASSIGN_OR_RETURN(const std::string payload, call.connection.ReceiveMessage());
   ff_task_queue_options options{};
   payload.copy(reinterpret_cast<char*>(&options), sizeof options);
+  constexpr uint64_t kAllFlags =
+      FF_TASK_QUEUE_KEEP_IDLE_CLONES | FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
+      task_protocol::kAwaitConfirmationFlag | task_protocol::kResetIfAbandonedFlag;
+  if ((options.flags & ~kAllFlags) != 0) {
+    return MakeGuestError(EINVAL, absl::StrFormat("flags=%#x has an unknown bit", options.flags));
+  }
   FF_ASSIGN_OR_RETURN(const auto address, tasks.OpenStandaloneQueue(call.guest, options));
   return call.connection.SendReply(0, std::as_bytes(std::span(&address, 1)));
 }

@@ -169,8 +169,11 @@ class ConsumerSession : public TaskSession {
 class CloneSession : public TaskSession {
  public:
   CloneSession(GuestConnection& connection, TaskWorker& worker,
-               std::function<absl::Status()> verify_clone)
-      : TaskSession(connection), worker_(worker), verify_clone_(std::move(verify_clone)) {}
+               std::function<absl::Status()> verify_clone, std::weak_ptr<CloneCgroup> cgroup)
+      : TaskSession(connection),
+        worker_(worker),
+        verify_clone_(std::move(verify_clone)),
+        cgroup_(std::move(cgroup)) {}
 
  private:
   absl::Status ServeCall(const Call& call, const WaitLimit& limit) override {
@@ -185,7 +188,15 @@ class CloneSession : public TaskSession {
 
   absl::Status ServeClaimTask(const WaitLimit& limit) {
     const absl::StatusOr<std::optional<TaskWorker::Task>> claim = worker_.ClaimTask(limit);
-    if (!claim.ok()) return SendStatus(claim.status());
+    if (!claim.ok()) {
+      const Duration cpu_time = GetThreadCpuTime();
+      // Only a loop of failed claims is charged, so that tasks themselves are never delayed.
+      if (const auto previous_time = std::exchange(failed_claim_cpu_time_, cpu_time)) {
+        const CallCpuCharge cpu_charge(cgroup_, *previous_time);
+      }
+      return SendStatus(claim.status());
+    }
+    failed_claim_cpu_time_.reset();
     if (!claim->has_value()) return SendReply({.value = task_protocol::kNoTask});
     const TaskWorker::Task& task = **claim;
     absl::Status status = SendReply({.payload_bytes = static_cast<uint32_t>(task.input->GetSize()),
@@ -217,6 +228,8 @@ class CloneSession : public TaskSession {
 
   TaskWorker& worker_;
   const std::function<absl::Status()> verify_clone_;
+  const std::weak_ptr<CloneCgroup> cgroup_;
+  std::optional<Duration> failed_claim_cpu_time_;
 };
 
 }  // namespace
@@ -226,8 +239,9 @@ void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> 
 }
 
 void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
-                       std::function<absl::Status()> verify_clone) {
-  CloneSession(connection, worker, std::move(verify_clone)).ServeCalls();
+                       std::function<absl::Status()> verify_clone,
+                       std::weak_ptr<CloneCgroup> cgroup) {
+  CloneSession(connection, worker, std::move(verify_clone), std::move(cgroup)).ServeCalls();
 }
 
 }  // namespace flockfork

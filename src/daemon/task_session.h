@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "cluster/resources/call_cpu_charge.h"
 #include "daemon/guest_connection.h"
 
 namespace flockfork {
@@ -16,6 +17,7 @@ class TaskWorker;
 void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> queue);
 // The outcome of a task counts only if `verify_clone` succeeds after it has arrived.
 void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
-                       std::function<absl::Status()> verify_clone);
+                       std::function<absl::Status()> verify_clone,
+                       std::weak_ptr<CloneCgroup> cgroup);
 
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 
 #include "base/socket_io.h"
@@ -38,6 +39,7 @@ struct Call {
   size_t payload_bytes = 0;
   void* buffer = nullptr;
   size_t capacity = 0;
+  bool* may_have_arrived = nullptr;  // Of the handle, in a barrier call.
 };
 
 struct CallResult {
@@ -66,6 +68,41 @@ int CheckCall(const ff_cluster* cluster, const Call& call) {
   return 0;
 }
 
+int WaitForReply(DaemonConnection& connection, const Call& call, Deadline deadline) {
+  if (call.is_idempotent || call.is_acknowledged) {
+    const auto close_connection = [](void* context) {
+      static_cast<DaemonConnection*>(context)->Close();
+    };
+    const auto withdraw_arrival = [](void* context) {
+      static_cast<DaemonConnection*>(context)->CloseAfterReply();
+    };
+    const bool may_have_arrived =
+        call.may_have_arrived != nullptr && std::atomic_ref(*call.may_have_arrived);
+    connection.WaitCancellably(deadline, may_have_arrived ? +withdraw_arrival : +close_connection,
+                               &connection);
+  }
+  return connection.ReceiveReply(deadline, call.buffer, call.capacity);
+}
+
+int WaitForBarrierReply(DaemonConnection& connection, const Call& call, Deadline deadline) {
+  const std::atomic_ref may_have_arrived(*call.may_have_arrived);
+  const bool is_poll = (call.offset & guest_protocol::kIsPoll) != 0;
+  // Only the daemon can withdraw an arrival.
+  const Deadline arrival_deadline = is_poll ? deadline : Deadline();
+  if (call.timeout_ms < 0) may_have_arrived = true;
+  const bool has_agreed = (call.offset & guest_protocol::kMayHaveArrived) != 0;
+  int error = WaitForReply(connection, call, has_agreed ? arrival_deadline : deadline);
+  if (error == 0 && connection.GetReply().value == guest_protocol::kArrivalProposal) {
+    if (connection.HasTimedOut()) return connection.ReportTimeout();
+    may_have_arrived = true;
+    SendAll(connection.GetFd(), "", 1);
+    error = WaitForReply(connection, call, arrival_deadline);
+  }
+  if (error == 0 || error == -EHOSTDOWN || (error == -ETIMEDOUT && !is_poll))
+    may_have_arrived = false;
+  return error;
+}
+
 CallResult AttemptCall(const ff_cluster& cluster, const Call& call, Deadline deadline) {
   guest_protocol::Request request = MakeRequest(cluster.grant, call.operation);
   request.member_id = call.member_id;
@@ -79,17 +116,13 @@ CallResult AttemptCall(const ff_cluster& cluster, const Call& call, Deadline dea
   if (error == 0) error = connection.Send(call.payload, call.payload_bytes);
   const bool was_delivered = error == 0;
   const Deadline reply_deadline = deadline.Extend(kReplyGraceMs);
-  if (error == 0 && (call.is_idempotent || call.is_acknowledged)) {
-    const auto close_connection = [](void* context) {
-      static_cast<DaemonConnection*>(context)->Close();
-    };
-    connection.WaitCancellably(reply_deadline, close_connection, &connection);
-  }
-  if (error == 0) error = connection.ReceiveReply(reply_deadline, call.buffer, call.capacity);
+  const auto wait_for_reply = call.may_have_arrived != nullptr ? WaitForBarrierReply : WaitForReply;
+  if (error == 0) error = wait_for_reply(connection, call, reply_deadline);
   // A daemon that has died since cannot repeat the reply.
   if (error == 0 && call.is_acknowledged) SendAll(connection.GetFd(), "", 1);
   return {error, connection.GetReply(),
-          connection.IsBroken() && (!was_delivered || call.is_idempotent)};
+          (connection.IsBroken() && (!was_delivered || call.is_idempotent)) ||
+              (error != 0 && connection.GetReply().value == guest_protocol::kMayRetry)};
 }
 
 // Call it after each attempt that found no daemon. An outage can span many calls with short
@@ -109,7 +142,12 @@ CallResult ExecuteCall(const ff_cluster* cluster, const Call& call) {
   const Deadline deadline(call.timeout_ms);
   CallResult result = AttemptCall(*cluster, call, deadline);
   while (result.can_retry && !HasOutageExpired()) {
-    if (deadline.HasExpired()) return {-ETIMEDOUT};  // The error text names the daemon.
+    if (deadline.HasExpired()) {
+      // A timeout would say that the arrival is withdrawn. The error text names the daemon.
+      const bool is_withdrawal =
+          call.may_have_arrived != nullptr && call.offset == guest_protocol::kMayHaveArrived;
+      return {is_withdrawal ? -ECONNRESET : -ETIMEDOUT};
+    }
     poll(nullptr, 0, kReconnectIntervalMs);
     // The connection also breaks in the clones of a fork that another thread made meanwhile.
     if (const int error = CheckCall(cluster, call); error != 0) return {error};
@@ -133,17 +171,31 @@ ssize_t ReadChunk(int fd, void* buffer, size_t capacity) {
 }
 
 ssize_t ReceiveMessage(ff_cluster* cluster, const char* function_name, Operation operation,
-                       uint32_t* source_id, void* buffer, size_t capacity, int timeout_ms) {
+                       uint32_t* source_id, void* buffer, size_t capacity, int timeout_ms,
+                       uint64_t flags = 0) {
   const Call call{.function_name = function_name,
                   .operation = operation,
                   .is_acknowledged = true,
                   .timeout_ms = timeout_ms,
+                  .offset = flags,
                   .buffer = buffer,
                   .capacity = capacity};
   const CallResult result = ExecuteCall(cluster, call);
   if (result.error != 0) return result.error;
   if (source_id != nullptr) *source_id = static_cast<uint32_t>(result.reply.value);
   return result.reply.payload_bytes;
+}
+
+int WaitBarrier(ff_cluster* cluster, const char* function_name, int timeout_ms, uint64_t flags) {
+  if (const int error = CheckHandle(function_name, cluster); error != 0) return error;
+  if (std::atomic_ref(cluster->may_have_arrived)) flags |= guest_protocol::kMayHaveArrived;
+  const Call call{.function_name = function_name,
+                  .operation = Operation::kWaitBarrier,
+                  .is_acknowledged = true,
+                  .timeout_ms = timeout_ms,
+                  .offset = flags,
+                  .may_have_arrived = &cluster->may_have_arrived};
+  return ExecuteCall(cluster, call).error;
 }
 
 }  // namespace
@@ -237,6 +289,12 @@ ssize_t ff_receive_message(ff_cluster* cluster, uint32_t* source_id, void* buffe
                         timeout_ms);
 }
 
+ssize_t ff_poll_message(ff_cluster* cluster, uint32_t* source_id, void* buffer, size_t capacity,
+                        int timeout_ms) {
+  return ReceiveMessage(cluster, __func__, Operation::kReceiveMessage, source_id, buffer, capacity,
+                        timeout_ms, guest_protocol::kIsPoll);
+}
+
 ssize_t ff_receive_unfenced_message(ff_cluster* cluster, uint32_t* source_id, void* buffer,
                                     size_t capacity, int timeout_ms) {
   return ReceiveMessage(cluster, __func__, Operation::kReceiveUnfencedMessage, source_id, buffer,
@@ -253,20 +311,11 @@ int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster) {
 }
 
 int ff_wait_barrier(ff_cluster* cluster, int timeout_ms) {
-  const Call call{.function_name = __func__,
-                  .operation = Operation::kWaitBarrier,
-                  .is_acknowledged = true,
-                  .timeout_ms = timeout_ms};
-  return ExecuteCall(cluster, call).error;
+  return WaitBarrier(cluster, __func__, timeout_ms, /*flags=*/0);
 }
 
 int ff_poll_barrier(ff_cluster* cluster, int timeout_ms) {
-  const Call call{.function_name = __func__,
-                  .operation = Operation::kWaitBarrier,
-                  .is_acknowledged = true,
-                  .timeout_ms = timeout_ms,
-                  .offset = 1};  // Keeps the arrival.
-  return ExecuteCall(cluster, call).error;
+  return WaitBarrier(cluster, __func__, timeout_ms, guest_protocol::kIsPoll);
 }
 
 int ff_commit_result(ff_cluster* cluster, const void* data, size_t size) {

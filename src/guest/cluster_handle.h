@@ -13,6 +13,7 @@ struct ff_cluster {
   pid_t owner_pid;
   uint32_t owner_clone_depth;
   flockfork::guest::TaskSessions tasks;
+  bool may_have_arrived;  // At the next barrier. Accessed atomically.
 };
 
 namespace flockfork::guest {

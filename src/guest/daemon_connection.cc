@@ -114,6 +114,12 @@ void DaemonConnection::Close() {
   socket_.Reset();
 }
 
+void DaemonConnection::CloseAfterReply() {
+  shutdown(socket_.Get(), SHUT_WR);
+  WaitForEvent(socket_.Get(), POLLIN, Deadline());
+  Close();
+}
+
 bool DaemonConnection::WaitUntilReadable(Deadline deadline) const {
   if (deadline.GetRemainingMilliseconds() < 0) return true;  // The read itself waits.
   return WaitForEvent(socket_.Get(), POLLIN, deadline);

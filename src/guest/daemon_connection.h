@@ -60,6 +60,8 @@ class DaemonConnection {
   // of the socket.
   bool WaitCancellably(Deadline deadline, void (*undo_call)(void*), void* context) const;
   void Close();
+  // Ends the request, and waits until the daemon has answered that. Discards the answer.
+  void CloseAfterReply();
   int ReportTimeout() const;
 
   // For a connection that is used again. ReleaseIfIntact returns -1 after an incomplete transfer.
@@ -72,6 +74,8 @@ class DaemonConnection {
 
   // Whether the last failure came from the socket and not from the daemon's answer.
   bool IsBroken() const { return is_broken_; }
+  // Whether a reply was overdue, so that no further one can be read.
+  bool HasTimedOut() const { return has_timed_out_; }
 
  private:
   int ReceiveErrorText();

@@ -178,6 +178,10 @@ class ForkExchange {
   int ReportAgentError(int agent_error) {
     shutdown(connection_.GetFd(), SHUT_WR);
     const int error = connection_.ReceiveReply(Deadline(kReplyGraceMs));
+    // The agent of a child that started late takes the daemon's reply for a command.
+    if (deadline_.HasExpired() && (connection_.IsBroken() || error == -EPROTO)) {
+      return SetLastError(-ETIMEDOUT, "ff_fork: the checkpoint timed out; raise timeout_ms");
+    }
     if (error != 0 && !connection_.IsBroken()) return error;
     return SetLastError(agent_error, "ff_fork: the checkpoint failed: %s; see the daemon's log",
                         DescribeError(agent_error));

@@ -98,7 +98,7 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindStandaloneQueue(
     uint64_t queue_id, const GuestProcess& owner) {
   const std::optional<StandaloneQueue> entry = FindStandaloneEntry(queue_id);
   if (!entry) return MakeQueueLostError();
-  if (entry->owner.IsSameProcess(owner)) return entry->queue;
+  if (owner.MayActAs(entry->owner)) return entry->queue;
   return MakeGuestError(EPERM, "the task queue belongs to another process");
 }
 
@@ -188,7 +188,8 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   const absl::MutexLock lock(&mutex_);
   const CloneAttempt* key = attempt.get();
   if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
-  auto worker = std::make_shared<TaskWorker>(context_, hello);
+  auto worker =
+      std::make_shared<TaskWorker>(context_, hello, [member] { return member->HasCommitted(); });
   const auto handle_exit = [this, key, worker, &clone = *attempt](const std::string& crash_reason) {
     const bool is_host_fault = !crash_reason.empty() && worker->HasRefusedOutput();
     if (is_host_fault) {

@@ -1,5 +1,6 @@
 /* Cancels a thread that waits in a call, and checks that the call has consumed nothing.
  * Usage: cancelled_calls receive|barrier|claim */
+#include <errno.h>
 #include <pthread.h>
 #include <string.h>
 
@@ -24,13 +25,18 @@ static void* run_thread(void* name) {
 
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
+  const int is_barrier = strcmp(arguments[1], "barrier") == 0;
   if (fork_clones(1, &cluster) == 0) {
-    EXPECT(make_call("receive") == 1);
+    /* After this try, the clone's call is recorded as an arrival at once. */
+    if (is_barrier) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
+    EXPECT(ff_send_message(cluster, 1, "x", 1) == 0 && make_call("receive") == 1);
+    if (is_barrier) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
     EXPECT(ff_send_message(cluster, 1, "x", 1) == 0 && ff_submit_task(cluster, "x", 1, -1) == 0);
-    if (strcmp(arguments[1], "barrier") == 0) EXPECT(make_call("barrier") == 0);
+    if (is_barrier) EXPECT(make_call("barrier") == 0);
     expect_clones_succeed(cluster);
     return 0;
   }
+  EXPECT(make_call("receive") == 1);
   pthread_t thread;
   void* result = NULL;
   EXPECT(pthread_create(&thread, NULL, run_thread, arguments[1]) == 0);
@@ -38,6 +44,7 @@ int main(int argument_count, char** arguments) {
   EXPECT(pthread_cancel(thread) == 0 && pthread_join(thread, &result) == 0);
   EXPECT(result != NULL && ff_send_message(cluster, 0, "x", 1) == 0);
   sleep(1); /* Gives a request that is still active the time to take effect. */
+  if (is_barrier) EXPECT(make_call("receive") == 1);
   EXPECT(make_call(arguments[1]) >= 0);
   _exit(0);
 }

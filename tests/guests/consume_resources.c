@@ -98,6 +98,13 @@ static void* poll_for_messages(void* cluster) {
   }
 }
 
+static void* poll_for_tasks(void* cluster) {
+  while (1) {
+    ff_task task;
+    EXPECT(ff_claim_task(cluster, &task, 0) < 0);
+  }
+}
+
 static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
   if (ff_get_process_channel(cluster) >= 0) {
     if (strcmp(mode, "three-processes") == 0) use_cpu_time(amount);
@@ -112,10 +119,11 @@ static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
     compute_checksum(amount);
   } else if (strcmp(mode, "unlinked-file") == 0) {
     return;
-  } else if (strcmp(mode, "call") == 0) {
+  } else if (strcmp(mode, "call") == 0 || strcmp(mode, "claim") == 0) {
+    void* (*make_calls)(void*) = strcmp(mode, "call") == 0 ? poll_for_messages : poll_for_tasks;
     pthread_t thread;
-    while (--amount > 0) EXPECT(pthread_create(&thread, NULL, poll_for_messages, cluster) == 0);
-    poll_for_messages(cluster);
+    while (--amount > 0) EXPECT(pthread_create(&thread, NULL, make_calls, cluster) == 0);
+    make_calls(cluster);
   } else if (strcmp(mode, "hold") == 0) {
     allocate_memory(amount);
     wait_forever();

@@ -1,7 +1,7 @@
 /* After a line on standard input, the parent ends without closing its handle. Its clone prints the
  * final state and the failure reason of member 0 to its log.
  *
- * Usage: parent_exit EXIT_STATUS|crash|crash_at_exit */
+ * Usage: parent_exit EXIT_STATUS|crash|crash_at_exit|_exit|execve */
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -32,6 +32,8 @@ int main(int argument_count, char** arguments) {
   fflush(stdout);
   EXPECT(getchar() == '\n');
   if (strcmp(arguments[1], "crash") == 0) raise(SIGKILL);
+  if (strcmp(arguments[1], "_exit") == 0) _exit(0);
+  if (strcmp(arguments[1], "execve") == 0) return execlp("true", "true", NULL);
   crashes_at_exit = strcmp(arguments[1], "crash_at_exit") == 0;
   return atoi(arguments[1]);
 }

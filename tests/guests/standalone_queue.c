@@ -51,9 +51,12 @@ static void check_late_claim(void) {
 /* Needs a pool with room for one clone. */
 static void check_second_fork(void) {
   ff_cluster* occupant = occupy_host();
-  fork_workers(1, FF_FORK_ELASTIC, 100);
+  EXPECT(ff_receive_message(fork_workers(1, FF_FORK_ELASTIC, 100), NULL, NULL, 0, -1) ==
+         -EHOSTDOWN);
   EXPECT(receive_output() == -EAGAIN);
-  fork_workers(1, FF_FORK_ELASTIC, 0);
+  ff_member parent;
+  EXPECT(ff_get_member(fork_workers(1, FF_FORK_ELASTIC, 0), 0, &parent) == 0);
+  EXPECT(parent.state == FF_MEMBER_RUNNING);
   ff_task task;
   EXPECT(ff_receive_task_output(queue, &task, 500) == -ETIMEDOUT);
   EXPECT(ff_send_message(occupant, 1, "", 0) == 0 && receive_output() == 1);
@@ -62,6 +65,9 @@ static void check_second_fork(void) {
 static void check_unrelated_fork(void) {
   ff_cluster* occupant = occupy_host();
   EXPECT(ff_attach_fork(queue, ff_get_fork_id(occupant)) == -EINVAL);
+  ff_cluster* other_queue = NULL;
+  EXPECT(ff_open_task_queue(&(ff_task_queue_options){.flags = 4}, &address, &other_queue) ==
+         -EINVAL);
   ff_close_cluster(queue);
   EXPECT(ff_send_message(occupant, 1, "", 0) == 0);
   expect_clones_succeed(occupant);

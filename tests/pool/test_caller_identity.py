@@ -1,16 +1,10 @@
 """How the daemon identifies a guest process and learns how it ended. Both depend on the kernel."""
 
 import os
-import re
 import signal
 
 import pytest
 from local_pool import wait_until
-
-requires_peer_pidfd = pytest.mark.skipif(
-    [int(number) for number in re.findall(r"\d+", os.uname().release)] < [6, 5],
-    reason="before Linux 6.5, a PID that is reused before accept(2) is detected only across users",
-)
 
 
 def read_parent_outcome(pool, fork_id):
@@ -18,10 +12,8 @@ def read_parent_outcome(pool, fork_id):
     return pool.run_command("logs", fork_id).stdout
 
 
-@pytest.mark.parametrize(
-    "uid",
-    [pytest.param(0, marks=requires_peer_pidfd), pytest.param(54321, marks=pytest.mark.emulated)],
-)
+@pytest.mark.emulated
+@pytest.mark.parametrize("uid", [0, 54321])
 def test_connection_of_an_exited_process_is_not_that_of_a_member_with_its_pid(shared_pool, uid):
     shared_pool.run_guest("stale_connection", uid)
 
@@ -45,13 +37,19 @@ def test_parent_that_exits_with_an_open_handle_has_its_exit_status(shared_pool, 
 
 
 @pytest.mark.emulated
-def test_crashed_parent_that_is_reaped_before_its_daemon_runs_has_failed(create_pool):
+def test_parent_that_is_reaped_before_its_daemon_runs_has_its_exit_status(create_pool):
     pool = create_pool(2)
-    parent = pool.start_guest("parent_exit", "crash")
-    fork_id = parent.stdout.readline().strip()
-    wait_until(lambda: "started" in pool.run_command("logs", fork_id, check=False).stdout)
+    parents = [pool.start_guest("parent_exit", ending) for ending in ("crash", "_exit", "execve")]
+    fork_ids = [parent.stdout.readline().strip() for parent in parents]
+
+    def has_started(fork_id):
+        return "started" in pool.run_command("logs", fork_id, check=False).stdout
+
+    wait_until(lambda: all(map(has_started, fork_ids)))
     daemon_pid = pool.get_daemon_pid("host0")
     os.kill(daemon_pid, signal.SIGSTOP)
-    parent.communicate("\n", timeout=120)
+    for parent in parents:
+        parent.communicate("\n", timeout=120)
     os.kill(daemon_pid, signal.SIGCONT)
-    assert "failed" in read_parent_outcome(pool, fork_id)
+    for fork_id, expected in zip(fork_ids, ["failed", "succeeded", "succeeded"]):
+        assert expected in read_parent_outcome(pool, fork_id)

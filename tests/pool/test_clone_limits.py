@@ -80,8 +80,16 @@ def test_cpu_is_shared_by_user_and_then_by_stated_cores(pool):
     assert shares == pytest.approx([1 / 2, 1 / 8, 3 / 8], abs=0.05)
 
 
-def test_calls_of_a_clone_leave_another_user_its_cpu_share(pool):
-    _, caller_id = pool.start_consumer(FIRST_UID, "call", 4)
+@pytest.mark.parametrize(
+    ("mode", "amount"),
+    [
+        ("call", 4),
+        ("claim", 4),
+        pytest.param("start-processes", 10**6, marks=pytest.mark.xfail(reason="a known issue")),
+    ],
+)
+def test_calls_of_a_clone_leave_another_user_its_cpu_share(pool, mode, amount):
+    _, caller_id = pool.start_consumer(FIRST_UID, mode, amount)
     _, spinner_id = pool.start_consumer(SECOND_UID, "spin", 1)
     cgroups = [find_cgroup(spinner_id), WORKER_CGROUP]
     time.sleep(0.5)  # Exceeds the burst that an account allows.

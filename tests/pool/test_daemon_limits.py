@@ -5,10 +5,12 @@ import os
 import resource
 import socket
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from local_pool import wait_until
+from scripted_fork import ScriptedFork
 
 FORK_SCRIPT = """
 import sys, flockfork
@@ -57,3 +59,15 @@ def test_forks_at_the_descriptor_limit_end_no_daemon(create_pool, host):
             pool.run_command("run", "--", sys.executable, "-c", script, check=False)
     run_fork(pool, 60)
     assert pool.get_daemon_pid(host) == pid
+
+
+def test_join_waits_for_a_descriptor(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "commit 0 result") == (0, "")
+    pid = pool.get_daemon_pid("host0")
+    used_fds = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    with lower_limit(pid, resource.RLIMIT_NOFILE, min(set(range(10_000)) - used_fds) + 1):
+        print("join -1", file=fork.parent.stdin, flush=True)
+        time.sleep(6)  # The daemon drops a connection that it cannot serve for 5 s.
+    assert fork.parent.stdout.readline() == "1 \n"

@@ -1,8 +1,10 @@
 """A parent's calls while its daemon is away."""
 
 import errno
+import sys
 import time
 
+from local_pool import wait_until
 from scripted_fork import ScriptedFork
 
 RECONNECT_TIMEOUT_SECONDS = 30
@@ -37,3 +39,27 @@ def test_join_after_a_restart_waits_for_etcd(create_pool):
     time.sleep(5)
     pool.inject_fault("store0,store1", "resume")
     assert fork.parent.stdout.readline() == "1 \n"
+
+
+READING_PARENT = """
+import os, flockfork
+with flockfork.fork(1, timeout=60) as cluster:
+    if cluster.is_clone:
+        cluster.commit_result(b"result")
+cluster.read_result(1)
+print(cluster.fork_id, flush=True)
+input()
+os._exit(0)
+"""
+
+
+def test_exit_after_a_restart_lets_read_results_expire(create_pool):
+    pool = create_pool(2, settings={"retention.max_age_seconds": 1})
+    parent = pool.start_command("run", "--", sys.executable, "-c", READING_PARENT)
+    fork_id = parent.stdout.readline().strip()
+    parent_key = f"/flockfork/forks/{fork_id}/members/0"
+    wait_until(lambda: pool.run_etcdctl("store0", "get", "--keys-only", parent_key))
+    pool.inject_fault("host0", "restart")
+    assert pool.read_json("forks")
+    parent.communicate("\n")
+    wait_until(lambda: not pool.read_json("forks"), timeout_seconds=120)

@@ -4,6 +4,7 @@ import errno
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from local_pool import wait_until
 from scripted_fork import FAILED, LONG_TIMEOUT_MS, SUCCEEDED, ScriptedFork
 
@@ -169,3 +170,32 @@ except flockfork.FlockforkError as error:
 def test_python_withdraws_from_a_barrier_and_notices_that_no_sender_remains(shared_pool):
     result = shared_pool.run_command("run", "--", sys.executable, "-c", PYTHON_WAITS)
     assert result.stdout == "EHOSTDOWN\n"
+
+
+ORPHANED_RECEIVERS = """
+import errno, os, sys, threading, time, flockfork
+cluster = flockfork.fork(2, timeout=60)
+if not cluster.is_clone:
+    print(cluster.fork_id, flush=True)
+    os._exit(0)
+def send_late():
+    time.sleep(4)
+    cluster.send_message(3 - cluster.member_id, b"received")
+target = send_late if sys.argv[1] == "received" else threading.Event().wait
+thread = threading.Thread(target=target)
+thread.start()
+try:
+    print(cluster.receive_message()[1].decode(), flush=True)
+    thread.join()
+except OSError as error:
+    print(errno.errorcode[error.errno], flush=True)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("expected", ["EHOSTDOWN", "received"])
+def test_receives_of_orphans_fail_only_if_no_thread_can_send(shared_pool, expected):
+    command = [sys.executable, "-c", ORPHANED_RECEIVERS, expected]
+    fork_id = shared_pool.run_command("run", "--", *command).stdout.strip()
+    shared_pool.run_command("wait", fork_id, "--timeout=60")
+    assert shared_pool.run_command("logs", fork_id).stdout.count(expected) == 2

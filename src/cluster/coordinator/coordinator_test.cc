@@ -312,6 +312,15 @@ TEST_F(RestartSchedulerTest, CloneWaitsForCapacityUntilTheRestartTimeout) {
   EXPECT_EQ(GetMember(1).failure_reason(), "no host could restart the clone: the pool is full");
 }
 
+TEST_F(RestartSchedulerTest, OutageOfEtcdDoesNotCountAgainstTheRestartTimeout) {
+  io_.operation_errors["restart"] = absl::UnavailableError("etcd is unavailable");
+  RecordExit(1, "crash");
+  AdvanceTime(2 * options_.restart_timeout);
+  io_.operation_errors.clear();
+  AdvanceTime(1s);
+  EXPECT_TRUE(GetMember(1).has_host());
+}
+
 TEST_F(RestartSchedulerTest, RestoreTimeoutGrowsWhileRestoresTimeOut) {
   io_.blocked_operations = {"restart"};
   RecordExit(1, "crash");

@@ -90,6 +90,10 @@ void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::
   const bool have_hosts_failed =
       absl::IsFailedPrecondition(restore_status_) || absl::IsDeadlineExceeded(restore_status_);
   failing_since_ = have_hosts_failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
+  // An outage of etcd is no lack of hosts.
+  if (absl::IsUnavailable(restore_status_)) {
+    for (auto& [id, start_time] : unplaced_since_) start_time = now;
+  }
   if (!hosts.ok()) {
     lacks_capacity_ = absl::IsResourceExhausted(restore_status_);
     return;

@@ -74,6 +74,16 @@ void Admission::MeasureForeignBytes() {
   foreign_bytes_ = std::max(foreign_bytes_, get_unreserved_bytes_());
 }
 
+std::shared_ptr<void> Admission::NoteExitedClone() {
+  ++exited_clone_count_;
+  return {this, [](Admission* admission) { --admission->exited_clone_count_; }};
+}
+
+uint32_t Admission::CountLiveClones() const {
+  const uint32_t exited_count = exited_clone_count_;
+  return std::max(GetUsage().clone_count, exited_count) - exited_count;
+}
+
 Resources Admission::GetUsage() const {
   const absl::MutexLock lock(&mutex_);
   return usage_.GetTotal();

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -59,6 +60,11 @@ class Admission {
 
   Resources GetUsage() const;
 
+  // While the result exists, one clone still holds its resources although its exit can be recorded.
+  std::shared_ptr<void> NoteExitedClone();
+  // Returns the load that a coordinator can expect from the records.
+  uint32_t CountLiveClones() const;
+
  private:
   void MeasureForeignBytes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -66,6 +72,7 @@ class Admission {
   const std::function<void(uint64_t)> on_memory_change_;
   const std::function<uint64_t()> get_obtainable_bytes_;
   const std::function<uint64_t()> get_unreserved_bytes_;
+  std::atomic<uint32_t> exited_clone_count_ = 0;
   mutable absl::Mutex mutex_;
   HostUsage usage_ ABSL_GUARDED_BY(mutex_);
   HostUsage standby_usage_ ABSL_GUARDED_BY(mutex_);  // The part for images without a clone.

@@ -22,7 +22,7 @@ void AttemptSet::StartAttempt(std::shared_ptr<CloneAttempt> attempt,
 }
 
 void AttemptSet::RunAttempt(std::shared_ptr<CloneAttempt> attempt) {
-  attempt->WaitAndRecordExit();
+  const std::shared_ptr<void> exit_note = attempt->WaitAndRecordExit();
   {
     const absl::MutexLock lock(&mutex_);
     std::erase(attempts_, attempt);

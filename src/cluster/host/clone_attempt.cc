@@ -130,7 +130,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::RestoreFurtherProc
   return further;
 }
 
-void CloneAttempt::WaitAndRecordExit() {
+std::shared_ptr<void> CloneAttempt::WaitAndRecordExit() {
   GetMetrics().running_clones.Increment();
   AttemptOutcome outcome = WaitForOutcome();
   if (outcome.is_retriable)
@@ -151,8 +151,10 @@ void CloneAttempt::WaitAndRecordExit() {
   WaitForNamespaceHolds(outcome);
   process_->KillNamespace();
   log_->FinishLog();
+  std::shared_ptr<void> exit_note = context_.admission.NoteExitedClone();
   RecordOutcome(outcome, /*has_exited=*/true);
   GetMetrics().running_clones.Decrement();
+  return exit_note;
 }
 
 // The member's outcome does not wait for the holds.

@@ -40,7 +40,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Lets the clone return from ff_fork as its member. WaitAndRecordExit reports a failure.
   void ReleaseProcess();
   // Also commits standard output if that is the result. Retries the store until it succeeds.
-  void WaitAndRecordExit();
+  // Returns the result of Admission::NoteExitedClone.
+  std::shared_ptr<void> WaitAndRecordExit();
 
   // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);

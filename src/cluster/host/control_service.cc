@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "cluster/control/call_tree.h"
+#include "cluster/launch/host_selector.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
 
@@ -16,7 +17,7 @@ grpc::Status ControlService::CheckHeader(const proto::CallHeader& header) const 
   }
   if (header.host_incarnation() != context_.this_host.incarnation()) {
     // Not NOT_FOUND: only the store shows whether the previous daemon was shut down or crashed.
-    return {grpc::FAILED_PRECONDITION, "its daemon has restarted"};
+    return {grpc::FAILED_PRECONDITION, kDaemonRestartedMessage};
   }
   return grpc::Status::OK;
 }
@@ -113,6 +114,17 @@ grpc::Status ControlService::DeliverMessage(grpc::ServerContext* /*call*/,
   const auto member = participant ? participant->FindMember(request->destination()) : nullptr;
   if (member == nullptr) return {grpc::NOT_FOUND, "the destination does not run on this host"};
   return ToGrpcStatus(member->GetMessenger().AcceptMessage(*request));
+}
+
+grpc::Status ControlService::ProbeReceiver(grpc::ServerContext* /*call*/,
+                                           const proto::ProbeReceiverRequest* request,
+                                           proto::ProbeReceiverReply* reply) {
+  const auto participant = table_.FindFork(request->fork_id());
+  if (const auto member = participant ? participant->FindMember(request->member()) : nullptr) {
+    reply->set_activity_count(
+        member->GetMessenger().AnswerProbe(request->deadlocked_activity_count()));
+  }
+  return grpc::Status::OK;
 }
 
 grpc::Status ControlService::ReadLiveUsage(grpc::ServerContext* /*call*/,

@@ -41,6 +41,8 @@ class ControlService final : public proto::Control::Service {
   grpc::Status DeliverMessage(grpc::ServerContext* call,
                               const proto::DeliverMessageRequest* request,
                               proto::EmptyReply* reply) override;
+  grpc::Status ProbeReceiver(grpc::ServerContext* call, const proto::ProbeReceiverRequest* request,
+                             proto::ProbeReceiverReply* reply) override;
   grpc::Status ReadLiveUsage(grpc::ServerContext* call, const proto::ReadLiveUsageRequest* request,
                              proto::MemberRecord* reply) override;
   grpc::Status ReadTaskDemand(grpc::ServerContext* call,

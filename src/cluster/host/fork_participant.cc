@@ -214,7 +214,7 @@ void ForkParticipant::CloseParent() {
 
 void ForkParticipant::NoteParentExitStatus(const GuestProcess& process, int exit_status) {
   const absl::MutexLock lock(&mutex_);
-  if (parent_ != nullptr && parent_->GetProcess().IsSameProcess(process)) {
+  if (parent_ != nullptr && process.MayActAs(parent_->GetProcess())) {
     parent_->NoteExitStatus(exit_status);
   }
 }
@@ -223,7 +223,7 @@ std::shared_ptr<LocalMember> ForkParticipant::FindMemberByProcess(
     const GuestProcess& process) const {
   {
     const absl::MutexLock lock(&mutex_);
-    if (parent_ != nullptr && parent_->GetProcess().IsSameProcess(process)) {
+    if (parent_ != nullptr && process.MayActAs(parent_->GetProcess())) {
       return parent_->GetMember();
     }
   }

@@ -66,10 +66,12 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
   // First, so that a close or a report that precedes the exit is seen below.
   const bool has_exited = !process_.CheckIsRunning().ok();
   std::optional<int> wait_status = has_exited ? process_.ReadExitStatus() : std::nullopt;
-  const absl::MutexLock lock(&mutex_);
+  absl::ReleasableMutexLock lock(&mutex_);
   if (is_closed_) return AttemptOutcome{};
   if (!has_exited) return std::nullopt;
   if (!wait_status) wait_status = reported_wait_status_;
+  lock.Release();
+  if (!wait_status) wait_status = exit_monitor_.ReadExitStatus();
   return AttemptOutcome{wait_status ? GetFailureReason(*wait_status)
                                     : "ended without ff_close_cluster or exit(3); Linux before "
                                       "6.15 does not keep the exit status",

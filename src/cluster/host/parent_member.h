@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cluster/guest_process.h"
+#include "cluster/host/exit_monitor.h"
 #include "cluster/member/local_member.h"
 #include "cluster/member/member_rules.h"
 
@@ -38,6 +39,7 @@ class ParentMember {
 
   const ClusterContext& context_;
   const GuestProcess process_;
+  const ExitMonitor exit_monitor_{process_.pid};
   const std::shared_ptr<LocalMember> member_;
   const std::function<void()> on_end_;
   const UniqueFd close_event_;

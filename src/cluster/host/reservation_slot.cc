@@ -49,7 +49,7 @@ absl::StatusOr<std::shared_future<absl::Status>> ReservationSlot::AdmitReservati
                     .parent_key = request.parent_key()};
     if (!replaced) ++usage.clone_count;
   });
-  if (admission.ok()) reply.set_clone_count(context_.admission.GetUsage().clone_count - 1);
+  if (admission.ok()) reply.set_clone_count(std::max(context_.admission.CountLiveClones(), 1U) - 1);
   if (!admission.ok() || reply.clone_count() > request.expected_clone_count()) {
     if (admission.ok() || replaced) allocation_.RemoveClone();
     GetMetrics().reservations_refused.Increment();
@@ -74,7 +74,8 @@ absl::Status ReservationSlot::CreateAttempt(uint64_t reservation_id) {
   auto attempt = CloneAttempt::Create(context_, fork_id_);
   if (!attempt.ok()) {
     EndReservationIf(is_pending, "reservation failed");
-    return attempt.status();
+    // No step so far depends on the fork, so the host is the cause, as with a full disk.
+    return absl::ResourceExhaustedError(attempt.status().message());
   }
   const absl::MutexLock lock(&mutex_);
   if (!reservation_ || !is_pending(*reservation_)) {

@@ -120,6 +120,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.
   if (process_->HasExited()) return absl::AbortedError("the clone was killed");
+  FF_ASSIGN_OR_RETURN(min_accept_time_, FlushAcceptQueue(options.socket_path, options.deadline));
   pid_namespace_inode_ = namespaces.front();
   // Without resume pages, the process's report has already shown that pages arrive.
   return resume_pages.empty() ? absl::OkStatus() : WaitForServer(options.deadline);
@@ -187,7 +188,8 @@ ProcessUsage RestoredProcess::GetPeakUsage() const {
 }
 
 bool RestoredProcess::IsSameProcess(const GuestProcess& guest) const {
-  return process_->GetPid() == guest.pid && !process_->HasExited() && guest.CheckIsRunning().ok();
+  return process_->GetPid() == guest.pid && guest.accept_time >= min_accept_time_.load() &&
+         !process_->HasExited() && guest.CheckIsRunning().ok();
 }
 
 absl::Status RestoredProcess::WaitForServer(TimePoint deadline) {

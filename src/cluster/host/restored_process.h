@@ -91,6 +91,7 @@ class RestoredProcess {
   std::function<void(absl::Status)> on_paging_failure_;
   std::atomic<ino_t> pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;
+  std::atomic<TimePoint> min_accept_time_ = TimePoint::max();
   mutable absl::Mutex mutex_;
   ProcessUsage peak_usage_ ABSL_GUARDED_BY(mutex_);
   std::stop_source read_stop_source_;

@@ -94,7 +94,7 @@ QueueRequest CloneProvisioner::MakeQueueRequest(uint32_t owner_uid) const {
           .max_clone_count = request_.clone_count,
           .placement = request_.placement,
           .refusing_hosts = ListRefusingHosts(),
-          .refusal_summary = SummarizeRefusals(selector_.ListRefusals()),
+          .refusal_summary = SummarizeRefusals(selector_.ListWaitCauses()),
           .is_elastic = request_.is_elastic};
 }
 

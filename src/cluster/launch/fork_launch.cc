@@ -209,7 +209,9 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
   placement.recent_hosts = context_.parent_history.ListRecentHosts(guest_);
   FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
   // A drain lets running clones finish, which can include their own forks.
-  placement.is_refused_while_draining = enclosing_attempt_ == nullptr;
+  placement.is_refused_while_draining =
+      enclosing_attempt_ == nullptr &&
+      (request_.arguments.flags & guest_protocol::kIgnoreDrain) == 0;
   provisioner_.emplace(
       context_, ProvisioningRequest{.fork_id = GetForkId(),
                                     .epoch = record_.epoch(),
@@ -300,7 +302,12 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
                       grant_waiter_->WaitForGrant(provisioner_->MakeQueueRequest(guest_.uid),
                                                   deadline, check_wait));
   admission_time_ = Clock::now();
-  if (record_.is_elastic()) deadline_ = admission_time_ + timeout_;
+  if (record_.is_elastic()) {
+    // A restore that needs longer than timeout_ms would otherwise be repeated forever.
+    const int factor = 1 << std::min<size_t>(selector.CountTimedOutRounds() / 2, 6);
+    deadline_ =
+        std::clamp(deadline, admission_time_ + timeout_, admission_time_ + factor * timeout_);
+  }
   provisioner_->StartNextRound(std::move(grant), deadline_);
   return absl::OkStatus();
 }

@@ -50,7 +50,9 @@ std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
   }
   if (is_expired) {
     for (const auto& [id, reservation] : reservations_) {
-      if (reservation.stage == Stage::kRestoring) NoteFailure(reservation.host.name());
+      if (reservation.stage == Stage::kRestoring) {
+        NoteFailure(reservation.host.name(), absl::DeadlineExceededError(""));
+      }
     }
     return DescribeShortage(progress.arrived_count);
   }
@@ -92,6 +94,7 @@ void HostSelector::HandlePlacement(absl::StatusOr<Placement> placement, bool may
     });
   });
   candidates_.SetCandidates(std::move(placement->candidates));
+  for (const auto& [name, reason] : placement->refusals) unusable_host_names_.insert(name);
   refusals_.merge(placement->refusals);
   if (is_required && usable_count < options_.min_clone_count && !may_lack_hosts) {
     placement_error_ = absl::ResourceExhaustedError(absl::StrFormat(
@@ -105,6 +108,7 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
                                 TimePoint now) {
   Reservation& reservation = reservations_.at(reservation_id);
   const std::string host_name = reservation.host.name();
+  unusable_host_names_.erase(host_name);
   if (!status.ok()) {
     refusals_[host_name] =
         absl::StrCat(absl::IsUnavailable(status) ? "unreachable: " : "", status.message());
@@ -113,7 +117,7 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
       full_host_names_.insert(host_name);
     } else {
       full_host_names_.erase(host_name);
-      if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) NoteFailure(host_name);
+      if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) NoteFailure(host_name, status);
     }
     if (options_.may_queue && ++round_refusal_count_ >= GetMaxRefusalCount())
       candidates_.SetCandidates({});
@@ -296,14 +300,19 @@ absl::Status HostSelector::EndRound(size_t available_count) {
   return DescribeShortage();
 }
 
-void HostSelector::NoteFailure(const std::string& host_name) {
+void HostSelector::NoteFailure(const std::string& host_name, const absl::Status& status) {
   failed_host_names_.insert(host_name);
-  failed_round_numbers_.insert(round_number_);
+  if (absl::IsDeadlineExceeded(status)) {
+    timed_out_round_numbers_.insert(round_number_);
+  } else if (!absl::IsCancelled(status) && status.message() != kDaemonRestartedMessage) {
+    rejecting_host_names_.insert(host_name);
+    rejected_round_numbers_.insert(round_number_);
+  }
 }
 
 bool HostSelector::HasPersistentFailures() const {
-  const size_t host_count = failed_host_names_.size();
-  return failed_round_numbers_.size() >= kPersistentFailureRoundCount &&
+  const size_t host_count = rejecting_host_names_.size();
+  return rejected_round_numbers_.size() >= kPersistentFailureRoundCount &&
          (host_count >= kPersistentFailureHostCount ||
           host_count + options_.min_clone_count > usable_host_count_);
 }
@@ -315,6 +324,13 @@ HostRefusals HostSelector::ListRefusals() const {
       refusals.emplace(reservation.host.name(), "no answer before the deadline");
     }
   }
+  return refusals;
+}
+
+HostRefusals HostSelector::ListWaitCauses() const {
+  HostRefusals refusals = ListRefusals();
+  if (usable_host_count_ < options_.min_clone_count) return refusals;
+  for (const std::string& name : unusable_host_names_) refusals.erase(name);
   return refusals;
 }
 

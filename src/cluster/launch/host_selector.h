@@ -14,6 +14,9 @@
 
 namespace flockfork {
 
+// A host's answer to a call for its previous daemon.
+inline constexpr char kDaemonRestartedMessage[] = "its daemon has restarted";
+
 // The capacity for one clone that a host has been asked for.
 struct HostReservation {
   uint64_t id = 0;
@@ -82,10 +85,14 @@ class HostSelector {
 
   // An error here means that no further round can succeed.
   const absl::Status& GetPlacementError() const { return placement_error_; }
-  // True if so many hosts have failed in spite of capacity that the fork itself must be the cause.
+  // True if so many hosts have answered with an error that the fork itself must be the cause.
+  // Timeouts and restarts of daemons do not count.
   bool HasPersistentFailures() const;
+  size_t CountTimedOutRounds() const { return timed_out_round_numbers_.size(); }
   // Of all rounds so far.
   HostRefusals ListRefusals() const;
+  // The same without the hosts that could never run a clone, if the others suffice.
+  HostRefusals ListWaitCauses() const;
   absl::Status DescribeShortage(size_t available_count = 0) const;
 
   // True while the selector waits for HandlePlacement, as it does at first.
@@ -134,7 +141,7 @@ class HostSelector {
   void StartRestores(TimePoint now);
   void ReplaceSlowHosts(TimePoint now);
   bool IsPoolFull() const { return round_number_ > 1 || has_yielded_ || !full_host_names_.empty(); }
-  void NoteFailure(const std::string& host_name);
+  void NoteFailure(const std::string& host_name, const absl::Status& status);
   size_t GetMaxRefusalCount() const;
   bool IsQueueFasterThanSlowHosts(TimePoint now) const;
   absl::Status EndRound(size_t available_count);
@@ -151,15 +158,19 @@ class HostSelector {
   std::map<uint64_t, Reservation> reservations_;  // By ID.
 
   HostRefusals refusals_;
-  std::set<std::string> full_host_names_;  // Those in refusals_ that lack capacity.
-  bool is_owner_refused_ = false;          // By the last refusal.
+  std::set<std::string> full_host_names_;      // Those in refusals_ that lack capacity.
+  std::set<std::string> unusable_host_names_;  // Those in refusals_ that were never asked.
+  bool is_owner_refused_ = false;              // By the last refusal.
   size_t best_available_count_ = 0;
   size_t usable_host_count_ = 0;  // In the first placement.
   bool has_yielded_ = false;      // To the forks in the queue.
   size_t round_refusal_count_ = 0;
   // Of the failures in spite of capacity.
   std::set<std::string> failed_host_names_;
-  std::set<uint32_t> failed_round_numbers_;
+  std::set<uint32_t> timed_out_round_numbers_;
+  // Of those failures that no fault of a host explains.
+  std::set<std::string> rejecting_host_names_;
+  std::set<uint32_t> rejected_round_numbers_;
   Duration slow_host_timeout_ = 500ms;
 
   // Of the successful calls, in order of completion.

@@ -211,6 +211,17 @@ TEST_F(HostSelectorTest, OneBrokenHostIsNoPersistentFailure) {
   EXPECT_TRUE(selector_->HasPersistentFailures());
 }
 
+TEST_F(HostSelectorTest, FaultsOfHostsAreNoPersistentFailure) {
+  for (const absl::Status& status :
+       {absl::DeadlineExceededError("paused"), absl::CancelledError("shut down"),
+        absl::FailedPreconditionError(kDaemonRestartedMessage)}) {
+    hosts_ = {{"a", {.restore_status = status}}};
+    EXPECT_FALSE(SelectHosts(1, 1).ok());
+    for (int index = 0; index < 10; ++index) EXPECT_FALSE(RunNextRound(1).ok());
+    EXPECT_FALSE(selector_->HasPersistentFailures()) << status;
+  }
+}
+
 TEST_F(HostSelectorTest, FailsAtOnceIfThePoolIsTooSmall) {
   hosts_ = {{"a", {}}};
   EXPECT_TRUE(absl::IsResourceExhausted(SelectHosts(2, 2)));

@@ -1,6 +1,5 @@
 #include "cluster/member/local_member.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -12,7 +11,6 @@
 #include "results/replica_file.h"
 #include "results/replica_placement.h"
 #include "store/fork_store.h"
-#include "store/schema.h"
 
 namespace flockfork {
 namespace {
@@ -35,10 +33,17 @@ LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
       stdout_is_result_(stdout_is_result),
       view_(std::move(view)),
       messenger_(context, identity_, view_),
+      barrier_(context.forks, identity_, view_),
       read_account_(context.admission) {}
 
 absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
   FF_RETURN_IF_ERROR(messenger_.CheckMemberId(member_id));
+  if (identity_.is_elastic && !view_->GetState()->IsCommitted()) {  // It can stay queued.
+    FF_ASSIGN_OR_RETURN(
+        const ForkState state,
+        context_.forks.ReadMember(identity_.fork_id, member_id, GetStoreDeadline()));
+    return state.members[member_id];
+  }
   FF_ASSIGN_OR_RETURN(
       const SharedForkState known,
       view_->WaitForState([](const ForkState&) { return true; }, {.deadline = GetStoreDeadline()}));
@@ -62,108 +67,6 @@ absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
                                                        identity_.member_id, mutate, deadline));
   view_->ApplyMembers(state);
   return absl::OkStatus();
-}
-
-absl::Status LocalMember::WaitBarrier(const WaitLimit& limit,
-                                      const std::function<absl::Status()>& send_reply,
-                                      bool keeps_arrival) {
-  if (identity_.is_elastic) {
-    return MakeGuestError(
-        EINVAL, "a fork with FF_FORK_ELASTIC has no barriers, because its clone list can grow");
-  }
-  {
-    const absl::MutexLock lock(&barrier_mutex_);
-    const auto is_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(barrier_mutex_) {
-      return !has_barrier_call_;
-    };
-    FF_RETURN_IF_ERROR(limit.WaitUntil(barrier_call_ended_, barrier_mutex_, is_idle));
-    has_barrier_call_ = true;
-  }
-  const absl::Cleanup end_call = [this] {
-    const absl::MutexLock lock(&barrier_mutex_);
-    has_barrier_call_ = false;
-    barrier_call_ended_.NotifyAll();
-  };
-
-  view_->RequestWatch();
-  const uint64_t number = next_barrier_number_;
-  BarrierState barrier{BarrierState::kWaiting, identity_.member_id};
-  const auto is_decided = [&](const ForkState& current) {
-    barrier = GetBarrierState(current.members, number);
-    return barrier.kind != BarrierState::kWaiting && IsSnapshot(current);
-  };
-  if (limit.is_abandoned()) return limit.CheckLimit();
-  absl::Status status = RecordArrival(number, limit);
-  if (status.ok()) status = view_->WaitForState(is_decided, limit).status();
-  if (absl::IsCancelled(status) || (absl::IsDeadlineExceeded(status) && !keeps_arrival)) {
-    FF_ASSIGN_OR_RETURN(barrier, WithdrawArrival(number));
-    if (barrier.kind != BarrierState::kWaiting) status = absl::OkStatus();
-  }
-  if (absl::IsDeadlineExceeded(status)) {
-    return AddContext(status, absl::StrFormat("barrier %d waits for member %d", number,
-                                              barrier.absent_member_id));
-  }
-  FF_RETURN_IF_ERROR(status);
-  if (barrier.kind == BarrierState::kBroken) {
-    return MakeGuestError(EHOSTDOWN,
-                          absl::StrFormat("member %d reached a final state before barrier %d",
-                                          barrier.absent_member_id, number));
-  }
-  FF_RETURN_IF_ERROR(send_reply());
-  ++next_barrier_number_;
-  return absl::OkStatus();
-}
-
-absl::Status LocalMember::RecordArrival(uint64_t barrier_number, const WaitLimit& limit) {
-  const SharedForkState known = view_->GetState();
-  if (known->IsCommitted() && known->members[identity_.member_id].attempt() == identity_.attempt &&
-      known->members[identity_.member_id].barrier_count() >= barrier_number) {
-    return absl::OkStatus();
-  }
-  const auto arrive = [&](const proto::ForkRecord&,
-                          proto::MemberRecord& member) -> absl::StatusOr<bool> {
-    if (member.attempt() != identity_.attempt) {
-      return MakeGuestError(ESTALE, "this attempt is superseded");
-    }
-    if (IsFinal(member) || member.barrier_count() >= barrier_number) return false;
-    member.set_barrier_count(barrier_number);
-    return true;
-  };
-  while (true) {
-    // Even a call with timeout 0 can be the last arrival, so the write gets time of its own.
-    absl::Status status = UpdateRecord(arrive, Clock::now() + 1s);
-    if (!absl::IsUnavailable(status)) return status;
-    FF_RETURN_IF_ERROR(AddContext(limit.CheckLimit(), status.message()));
-  }
-}
-
-absl::StatusOr<BarrierState> LocalMember::WithdrawArrival(uint64_t barrier_number) {
-  const uint32_t member_id = identity_.member_id;
-  const auto try_withdrawal = [&]() -> absl::StatusOr<BarrierState> {
-    FF_ASSIGN_OR_RETURN(ForkState state,
-                        context_.forks.ReadFork(identity_.fork_id, GetStoreDeadline()));
-    view_->ApplyMembers(state);
-    const BarrierState barrier = GetBarrierState(state.members, barrier_number);
-    proto::MemberRecord& member = state.members[member_id];
-    if (barrier.kind != BarrierState::kWaiting || member.attempt() != identity_.attempt)
-      return barrier;
-    // Written even without an arrival, so that a delayed write of one fails.
-    member.set_barrier_count(barrier_number - 1);
-    const etcd::Comparison is_still_absent =
-        RequireRevision(GetMemberKey(identity_.fork_id, barrier.absent_member_id),
-                        state.member_revisions[barrier.absent_member_id]);
-    FF_ASSIGN_OR_RETURN(state.member_revisions[member_id],
-                        context_.forks.WriteMember(
-                            identity_.fork_id, member_id, member, state.member_revisions[member_id],
-                            /*record_revision=*/0, GetStoreDeadline(), is_still_absent));
-    view_->ApplyMembers(state);
-    return barrier;
-  };
-  while (true) {
-    absl::StatusOr<BarrierState> barrier = try_withdrawal();
-    if (!absl::IsAborted(barrier.status()) && !absl::IsUnavailable(barrier.status()))
-      return barrier;
-  }
 }
 
 absl::Status LocalMember::CommitResult(const ResultReader& read) {

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/fork_view.h"
+#include "cluster/member/member_barrier.h"
 #include "cluster/member/member_rules.h"
 #include "cluster/member/messenger.h"
 #include "results/result_service.h"
@@ -29,6 +29,7 @@ class LocalMember {
   const MemberIdentity& GetIdentity() const { return identity_; }
   const ForkView& GetView() const { return *view_; }
   Messenger& GetMessenger() { return messenger_; }
+  MemberBarrier& GetBarrier() { return barrier_; }
 
   // Linearizable while etcd is reachable; otherwise this host's newest knowledge.
   absl::StatusOr<proto::MemberRecord> ReadMember(uint32_t member_id);
@@ -37,11 +38,6 @@ class LocalMember {
 
   // Changes this member's record as ForkStore::UpdateMember does.
   absl::Status UpdateRecord(const ForkStore::MemberMutation& mutate, TimePoint deadline);
-
-  // The barrier counts as passed only if `send_reply` succeeds, since a guest that has stopped
-  // waiting repeats its call. A call that times out withdraws its arrival unless `keeps_arrival`.
-  absl::Status WaitBarrier(const WaitLimit& limit, const std::function<absl::Status()>& send_reply,
-                           bool keeps_arrival = false);
 
   // Stores the bytes of `read` on two hosts and records them in the ledger. Waits while etcd has no
   // quorum. Ends early only through CancelCommit.
@@ -67,10 +63,6 @@ class LocalMember {
 
  private:
   absl::Status CheckIsParent(const char* function_name) const;
-  absl::Status RecordArrival(uint64_t barrier_number, const WaitLimit& limit);
-  // Returns the barrier's state, which is kWaiting if the arrival is withdrawn. Waits while etcd
-  // has no quorum.
-  absl::StatusOr<BarrierState> WithdrawArrival(uint64_t barrier_number);
   std::vector<proto::HostReference> ListReplicaHosts() const;
   absl::Status FetchResult(uint32_t clone_id, uint64_t offset, size_t capacity,
                            std::string& buffer);
@@ -82,12 +74,8 @@ class LocalMember {
   const bool stdout_is_result_;
   const std::shared_ptr<ForkView> view_;
   Messenger messenger_;
+  MemberBarrier barrier_;
   BufferAccount read_account_;
-
-  absl::Mutex barrier_mutex_;
-  ConditionVariable barrier_call_ended_;
-  bool has_barrier_call_ ABSL_GUARDED_BY(barrier_mutex_) = false;
-  uint64_t next_barrier_number_ = 1;  // Belongs to the thread that has set has_barrier_call_.
 
   absl::Mutex commit_mutex_;  // Guards no data. Held for a whole commit.
   std::atomic<bool> has_committed_ = false;

@@ -45,8 +45,8 @@ TEST_F(LocalMemberTest, BarrierIgnoresAWithdrawnArrivalThatTheViewStillHas) {
   ChangeClone([](auto& clone) { clone.set_barrier_count(0); });
 
   LocalMember parent(context_, {.fork_id = "f", .attempt = 1, .clone_count = 1}, false, view_);
-  EXPECT_TRUE(
-      absl::IsDeadlineExceeded(parent.WaitBarrier({.deadline = Clock::now()}, absl::OkStatus)));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(parent.GetBarrier().WaitBarrier(
+      {.deadline = Clock::now()}, {absl::OkStatus, absl::OkStatus})));
   EXPECT_EQ(GetValue(forks_.ReadFork("f", GetTestDeadline())).members[0].barrier_count(), 0);
 }
 

@@ -11,20 +11,38 @@ using proto::MemberRecord;
 namespace {
 
 // Bounds the size of a member record.
-constexpr int kMaxTaskCrashCount = 1000;
+constexpr int kMaxListedAttemptCount = 1000;
 
 bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
                     const AttemptOutcome& outcome) {
   const auto& earlier_attempts = member.earlier_attempts();
-  const auto task_crash_count =
-      std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_task_crash);
-  if (outcome.is_task_crash) return task_crash_count < kMaxTaskCrashCount;
-  const auto attempt_count = member.attempt() - task_crash_count;
+  if (outcome.is_task_crash) return true;
+  int64_t attempt_count = member.attempt();
+  for (const proto::EarlierAttempt& earlier : earlier_attempts) {
+    attempt_count -= earlier.is_task_crash() + earlier.omitted_successor_count();
+  }
   if (attempt_count >= guest_protocol::kMaxAttempts) return false;
   if (fork.max_attempts() <= 1 && !fork.is_elastic()) return false;
   const auto preemption_count =
       std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);
   return outcome.is_preempted || attempt_count - preemption_count < fork.max_attempts();
+}
+
+void AddEarlierAttempt(const AttemptOutcome& outcome, int64_t now_unix_us, MemberRecord& member) {
+  if (outcome.is_task_crash && member.earlier_attempts_size() >= kMaxListedAttemptCount) {
+    proto::EarlierAttempt& last = *member.mutable_earlier_attempts()->rbegin();
+    last.set_omitted_successor_count(last.omitted_successor_count() + 1);
+    member.clear_usage();
+    return;
+  }
+  proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
+  earlier.set_host_name(member.host().name());
+  earlier.set_failure_reason(outcome.failure_reason);
+  earlier.set_is_preempted(outcome.is_preempted);
+  earlier.set_is_task_crash(outcome.is_task_crash);
+  earlier.set_started_unix_us(member.started_unix_us());
+  earlier.set_ended_unix_us(now_unix_us);
+  earlier.set_allocated_usage(member.release_usage());
 }
 
 }  // namespace
@@ -44,14 +62,7 @@ void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, in
   const bool has_failed = !outcome.failure_reason.empty();
   if (has_failed && outcome.is_retriable && !fork.is_killed() &&
       HasAttemptLeft(fork, member, outcome)) {
-    proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
-    earlier.set_host_name(member.host().name());
-    earlier.set_failure_reason(outcome.failure_reason);
-    earlier.set_is_preempted(outcome.is_preempted);
-    earlier.set_is_task_crash(outcome.is_task_crash);
-    earlier.set_started_unix_us(member.started_unix_us());
-    earlier.set_ended_unix_us(now_unix_us);
-    earlier.set_allocated_usage(member.release_usage());
+    AddEarlierAttempt(outcome, now_unix_us, member);
     member.set_attempt(member.attempt() + 1);
     member.clear_host();
     member.clear_started_unix_us();
@@ -98,6 +109,19 @@ BarrierState GetBarrierState(std::span<const MemberRecord> members, uint64_t bar
     state = {BarrierState::kWaiting, member_id};
   }
   return state;
+}
+
+std::optional<uint32_t> FindUnannouncedMember(std::span<const MemberRecord> members,
+                                              uint64_t barrier_number, uint32_t caller_id) {
+  if (GetBarrierState(members, barrier_number).kind == BarrierState::kBroken) return std::nullopt;
+  for (uint32_t member_id = 0; member_id < members.size(); ++member_id) {
+    const MemberRecord& member = members[member_id];
+    if (member_id != caller_id &&
+        std::max(member.announced_barrier_count(), member.barrier_count()) < barrier_number) {
+      return member_id;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string GetFailureReason(int wait_status) {

@@ -21,6 +21,11 @@ inline bool IsFinal(const proto::MemberRecord& member) {
   return member.state() != proto::MemberRecord::RUNNING;
 }
 
+// True if the member will send and receive no further message.
+inline bool HasEnded(const proto::MemberRecord& member) {
+  return member.state() == proto::MemberRecord::FAILED || member.has_exited();
+}
+
 inline bool IsSameHost(const proto::HostReference& left, const proto::HostReference& right) {
   return left.name() == right.name() && left.incarnation() == right.incarnation();
 }
@@ -68,6 +73,10 @@ struct BarrierState {
 // permanent in a snapshot: an arrival is withdrawn only while another member is absent, and a final
 // member cannot arrive.
 BarrierState GetBarrierState(std::span<const proto::MemberRecord> members, uint64_t barrier_number);
+
+// Returns a member other than `caller_id` that has not announced the barrier, unless it is broken.
+std::optional<uint32_t> FindUnannouncedMember(std::span<const proto::MemberRecord> members,
+                                              uint64_t barrier_number, uint32_t caller_id);
 
 // Returns the failure reason for a wait(2) status; empty for exit status 0.
 std::string GetFailureReason(int wait_status);

@@ -59,6 +59,17 @@ TEST_F(MemberRulesTest, PreemptedCloneWithOneAttemptNeverStartsTwice) {
   EXPECT_EQ(member_.state(), MemberRecord::FAILED);
 }
 
+TEST_F(MemberRulesTest, TaskCrashesUseNoAttemptAndKeepTheRecordBounded) {
+  for (int index = 0; index < 2000; ++index) {
+    EndAttempt(fork_, {.failure_reason = "crash", .is_task_crash = true}, 1, member_);
+  }
+  EXPECT_EQ(member_.earlier_attempts_size(), 1000);
+  EndAttempt(fork_, {"first crash"}, 1, member_);
+  ASSERT_FALSE(IsFinal(member_));
+  EndAttempt(fork_, {"second crash"}, 1, member_);
+  EXPECT_EQ(member_.state(), MemberRecord::FAILED);
+}
+
 TEST_F(MemberRulesTest, PreemptionsEndAtTheAttemptLimit) {
   for (uint32_t attempt = 1; attempt <= guest_protocol::kMaxAttempts; ++attempt) {
     ASSERT_FALSE(IsFinal(member_));

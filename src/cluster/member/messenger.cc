@@ -3,8 +3,10 @@
 #include <thread>
 
 #include "base/status.h"
+#include "base/thread_start.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "cluster/member/receive_deadlock.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/channel_pool.h"
 #include "rpc/status.h"
@@ -24,12 +26,8 @@ constexpr uint64_t kMaxEagerBytes = 64 << 10;
 constexpr Duration kGrantLifetime = 5s;
 // In transit, a message exists in its request, and in gRPC before and after encryption.
 constexpr uint64_t kTransferCopyCount = 3;
-// The Python package, which waits in short calls, looks for this text.
+constexpr Duration kDeadlockCheckInterval = 1s;
 constexpr char kNoSenderMessage[] = "every other member has ended";
-
-bool CanNeverReceive(const proto::MemberRecord& member) {
-  return member.state() == proto::MemberRecord::FAILED || member.has_exited();
-}
 
 }  // namespace
 
@@ -128,8 +126,7 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes
 absl::StatusOr<proto::MemberRecord> Messenger::WaitForRecipient(uint32_t destination_id,
                                                                 const WaitLimit& limit) {
   const auto has_destination = [&](const ForkState& state) {
-    return state.members[destination_id].has_host() ||
-           CanNeverReceive(state.members[destination_id]);
+    return state.members[destination_id].has_host() || HasEnded(state.members[destination_id]);
   };
   FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
   const proto::MemberRecord& recipient = state->members[destination_id];
@@ -137,7 +134,7 @@ absl::StatusOr<proto::MemberRecord> Messenger::WaitForRecipient(uint32_t destina
   if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
     return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
   }
-  if (CanNeverReceive(recipient)) {
+  if (HasEnded(recipient)) {
     return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
   }
   return recipient;
@@ -154,13 +151,13 @@ absl::Status Messenger::CallDestination(const proto::HostReference& host,
       proto::Control::Stub(channels_.GetChannel(host)).DeliverMessage(&context, request, &reply));
 }
 
-absl::Status Messenger::ReceiveMessage(const WaitLimit& limit, bool is_fenced,
+absl::Status Messenger::ReceiveMessage(const WaitLimit& limit, const Receiver& receiver,
                                        const std::function<absl::Status(const Message&)>& deliver) {
   const absl::MutexLock lock(&mailbox_mutex_);
   while (true) {
-    FF_RETURN_IF_ERROR(WaitForMessage(limit));
+    FF_RETURN_IF_ERROR(WaitForMessage(limit, receiver));
     const MessageHeader& oldest = *mailbox_.PeekMessage();
-    if (!is_fenced || IsSourceConfirmed(oldest)) break;
+    if (!receiver.is_fenced || IsSourceConfirmed(oldest)) break;
     const absl::Status status = ConfirmSource(oldest.source_id);
     FF_RETURN_IF_ERROR(
         absl::IsUnavailable(status) ? AddContext(limit.CheckLimit(), status.message()) : status);
@@ -181,6 +178,7 @@ absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& reques
   FF_RETURN_IF_ERROR(CheckMemberId(source_id));
   const MessageHeader header{source_id, request.source().attempt(), request.sequence_number()};
   const absl::MutexLock lock(&mailbox_mutex_);
+  ++activity_count_;
   std::erase_if(transfer_grants_,
                 [&](const auto& entry) { return entry.second.expiry_time < header.arrival_time; });
   if (transfer_grants_.erase(source_id) > 0 || !request.is_space_probe()) {
@@ -206,24 +204,67 @@ bool Messenger::TryGrantTransfer(uint32_t source_id, uint64_t size_bytes) {
   return true;
 }
 
-absl::Status Messenger::WaitForMessage(const WaitLimit& limit) {
+uint64_t Messenger::AnswerProbe(uint64_t deadlocked_activity_count) {
+  const absl::MutexLock lock(&mailbox_mutex_);
+  // A wait that is divided into calls has short gaps.
+  const auto has_receiver = [this]() ABSL_SHARED_LOCKS_REQUIRED(mailbox_mutex_) {
+    return receiver_count_ > 0;
+  };
+  if (!mailbox_changed_.WaitUntil(mailbox_mutex_, Clock::now() + 20ms, has_receiver) ||
+      is_delivering_ || mailbox_.PeekMessage() != nullptr) {
+    return 0;
+  }
+  const auto switch_count = CountIdleThreadSwitches(receiver_pid_, receiver_count_);
+  if (!switch_count) return 0;
+  if (activity_count_ + *switch_count == deadlocked_activity_count) {
+    deadlocked_activity_count_ = activity_count_;
+    mailbox_changed_.NotifyAll();
+  }
+  return activity_count_ + *switch_count;
+}
+
+void Messenger::StartDeadlockCheckIfDue() {
+  const SharedForkState state = view_->GetState();
+  if (!state->IsCommitted() || !HasEnded(state->members[kParentId]) ||
+      Clock::now() < next_deadlock_check_time_) {
+    return;
+  }
+  next_deadlock_check_time_ = Clock::now() + kDeadlockCheckInterval;
+  const auto run_check = [&channels = channels_, state, member_id = identity_.member_id] {
+    BreakReceiveDeadlock(channels, *state, member_id);
+  };
+  TryStartThread([&] { std::thread(run_check).detach(); }).IgnoreError();
+}
+
+absl::Status Messenger::WaitForMessage(const WaitLimit& limit, const Receiver& receiver) {
   const auto has_message = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_) {
     DropSupersededMessages();
     return !is_delivering_ && mailbox_.PeekMessage() != nullptr;
   };
   const auto has_sender = [this] {
     const SharedForkState state = view_->GetState();
-    return !state->IsCommitted() || std::ranges::any_of(state->members, [&](const auto& member) {
-      return &member != &state->members[identity_.member_id] && !CanNeverReceive(member);
+    if (!state->IsCommitted()) return !state->HasEnded();
+    return std::ranges::any_of(state->members, [&](const auto& member) {
+      return &member != &state->members[identity_.member_id] && !HasEnded(member);
     });
   };
   const auto is_decided = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_) {
-    return has_message() ||
-           (limit.deadline == TimePoint::max() && !is_delivering_ && !has_sender());
+    if (has_message()) return true;
+    if (!receiver.waits_without_limit || is_delivering_) return false;
+    StartDeadlockCheckIfDue();
+    return deadlocked_activity_count_ == activity_count_ || !has_sender();
   };
+  receiver_pid_ = receiver.pid;
+  receiver_count_ += receiver.waits_without_limit;
   absl::Status arrival = limit.WaitUntil(mailbox_changed_, mailbox_mutex_, is_decided);
-  if (arrival.ok() && mailbox_.PeekMessage() == nullptr)
-    return MakeGuestError(EHOSTDOWN, kNoSenderMessage);
+  receiver_count_ -= receiver.waits_without_limit;
+  if (arrival.ok() && mailbox_.PeekMessage() == nullptr) {
+    ++activity_count_;
+    return MakeGuestError(EHOSTDOWN,
+                          has_sender()
+                              ? "the parent has ended, and all remaining clones wait for a message"
+                              : kNoSenderMessage);
+  }
   // Another thread's delivery is no reason to time out while messages are queued.
   if (absl::IsDeadlineExceeded(arrival) && is_delivering_) {
     mailbox_changed_.WaitUntil(

@@ -30,6 +30,13 @@ class Messenger {
  public:
   using PayloadReader = std::function<absl::StatusOr<std::string>()>;
 
+  struct Receiver {
+    pid_t pid = 0;
+    // A running clone's message waits until the store has confirmed that its attempt is current.
+    bool is_fenced = true;
+    bool waits_without_limit = false;  // Possibly in several calls.
+  };
+
   Messenger(const ClusterContext& context, MemberIdentity identity, std::shared_ptr<ForkView> view);
 
   // Returns -EINVAL unless the fork has `member_id`. Every later committed state of the view then
@@ -45,13 +52,14 @@ class Messenger {
   absl::Status SendMessage(uint32_t destination_id, uint64_t size_bytes,
                            const PayloadReader& read_payload, const WaitLimit& limit);
 
-  // Passes the oldest message to `deliver`. The message stays queued if that fails. If `is_fenced`,
-  // a running clone's message waits until the store has confirmed that its attempt is current.
-  absl::Status ReceiveMessage(const WaitLimit& limit, bool is_fenced,
+  // Passes the oldest message to `deliver`. The message stays queued if that fails.
+  absl::Status ReceiveMessage(const WaitLimit& limit, const Receiver& receiver,
                               const std::function<absl::Status(const Message&)>& deliver);
 
   // Serves Control.DeliverMessage.
   absl::Status AcceptMessage(const proto::DeliverMessageRequest& request);
+  // Serves Control.ProbeReceiver, and returns the activity_count.
+  uint64_t AnswerProbe(uint64_t deadlocked_activity_count);
 
  private:
   struct Destination {
@@ -70,7 +78,9 @@ class Messenger {
   absl::Status CallDestination(const proto::HostReference& host,
                                const proto::DeliverMessageRequest& request);
 
-  absl::Status WaitForMessage(const WaitLimit& limit) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  absl::Status WaitForMessage(const WaitLimit& limit, const Receiver& receiver)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
+  void StartDeadlockCheckIfDue() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
   bool TryGrantTransfer(uint32_t source_id, uint64_t size_bytes)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
   void DropSupersededMessages() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mailbox_mutex_);
@@ -96,6 +106,14 @@ class Messenger {
   std::map<uint32_t, TimePoint> confirmation_times_ ABSL_GUARDED_BY(mailbox_mutex_);
   bool is_delivering_ ABSL_GUARDED_BY(mailbox_mutex_) =
       false;  // One delivery at a time keeps the order if one fails.
+
+  // Of the calls that wait without a limit.
+  pid_t receiver_pid_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
+  size_t receiver_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
+  // Grows with each message and each wait that has failed.
+  uint64_t activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 1;
+  uint64_t deadlocked_activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
+  TimePoint next_deadlock_check_time_ ABSL_GUARDED_BY(mailbox_mutex_);
 };
 
 }  // namespace flockfork

@@ -11,15 +11,20 @@ constexpr Duration kMaxCharge = 20ms;
 
 }  // namespace
 
-CallCpuCharge::CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup) : cgroup_(std::move(cgroup)) {
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+CallCpuCharge::CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup, Duration start_cpu_time)
+    : cgroup_(std::move(cgroup)), start_cpu_time_(start_cpu_time) {
   std::this_thread::sleep_for(std::min(ChargeCpuTime(0s), kMaxDelay));
 }
 
 // The factor estimates the cost of accepting the connection and of starting and ending the thread.
 CallCpuCharge::~CallCpuCharge() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  ChargeCpuTime(std::min<Duration>(2 * (time.tv_sec * 1s + time.tv_nsec * 1ns), kMaxCharge));
+  ChargeCpuTime(std::min<Duration>(2 * (GetThreadCpuTime() - start_cpu_time_), kMaxCharge));
 }
 
 Duration CallCpuCharge::ChargeCpuTime(Duration cpu_time) const {

@@ -42,10 +42,12 @@ absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count
   return absl::OkStatus();
 }
 
-absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() const {
+absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() {
   ff_task_queue_address address{};
   ff_cluster* cluster = nullptr;
-  FF_RETURN_IF_ERROR(CheckResult(ff_open_task_queue(&options_, &address, &cluster)));
+  const int result = ff_open_task_queue(&options_, &address, &cluster);
+  is_daemon_down_ = result == -ECONNREFUSED || result == -ECONNRESET || result == -ETIMEDOUT;
+  FF_RETURN_IF_ERROR(CheckResult(result));
   Handle handle(cluster, ff_close_cluster);
   const int64_t min_free_disk_bytes = ff_get_min_free_disk_bytes(cluster);
   FF_RETURN_IF_ERROR(CheckResult(min_free_disk_bytes));
@@ -55,14 +57,21 @@ absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() const {
   return handle;
 }
 
-absl::Status JobQueue::RecoverFromRestarts() {
+absl::Status JobQueue::RecoverFromRestarts(Duration queue_timeout) {
   while (true) {
     FF_RETURN_IF_ERROR(state_.WaitUntil([](const State& state) { return !state.handle; }).status());
     std::cerr << "flockfork: flockforkd has stopped on the submitting host or has lost the fork; "
                  "waiting for its restart to fork again\n";
-    const TimePoint deadline = Clock::now() + kRecoveryTimeout;
+    const TimePoint start_time = Clock::now();
+    TimePoint down_time = start_time;
     absl::StatusOr<Handle> handle;
-    while (!(handle = OpenAndFork()).ok() && Clock::now() < deadline) {
+    while (!(handle = OpenAndFork()).ok()) {
+      const TimePoint now = Clock::now();
+      if (is_daemon_down_) down_time = now;
+      if (now - down_time > kRecoveryTimeout ||
+          (queue_timeout > 0s && now - start_time > std::max(queue_timeout, kRecoveryTimeout))) {
+        break;
+      }
       std::this_thread::sleep_for(kRecoveryInterval);
     }
     state_.RecordError(handle.ok() ? ResubmitTasks(*handle) : handle.status());

@@ -42,8 +42,9 @@ class JobQueue {
   // `batch_base_count` is as for TaskCutter.
   absl::Status OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
                          ForkFunction fork_program);
-  // Replaces each lost queue, on a thread of its own. Returns only with an error.
-  absl::Status RecoverFromRestarts();
+  // Replaces each lost queue, on a thread of its own. Returns only with an error. `queue_timeout`
+  // limits each wait for the daemon, unless it is 0.
+  absl::Status RecoverFromRestarts(Duration queue_timeout);
 
   // Whether the retained inputs are below their limit. Only ReceiveTask frees them, so the thread
   // that receives must not wait for that.
@@ -77,7 +78,7 @@ class JobQueue {
   bool IsBelowInputLimit(const State& state) const {
     return state.input_bytes < max_retained_bytes_;
   }
-  absl::StatusOr<Handle> OpenAndFork() const;
+  absl::StatusOr<Handle> OpenAndFork();
   absl::Status ResubmitTasks(const Handle& handle);
   int64_t SendTask(const Handle& handle, const TaskPayload& payload) const;
   // Returns OK also if `result` shows the loss of the queue, and starts the recovery.
@@ -92,6 +93,7 @@ class JobQueue {
   ForkFunction fork_program_;
   std::function<absl::Status(const TaskOutput&)> check_output_;
   bool collects_files_ = false;
+  bool is_daemon_down_ = false;  // At the last OpenAndFork.
   uint64_t next_task_id_ = 0;
   SharedState<State> state_;
 };

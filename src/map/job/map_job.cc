@@ -9,6 +9,7 @@
 #include <iostream>
 #include <thread>
 
+#include "base/guest_protocol.h"
 #include "map/collection/collection_directory.h"
 #include "map/formats/bam_lane.h"
 #include "map/formats/encoder_files.h"
@@ -223,7 +224,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_RETURN_IF_ERROR(queue_.OpenQueue(options_.fork_options.clone_count,
                                         program.batch_base_count(),
                                         std::bind_front(&MapJob::ForkProgram, this)));
-    StartThread([](MapJob& job) { return job.queue_.RecoverFromRestarts(); });
+    StartThread([](MapJob& job) {
+      return job.queue_.RecoverFromRestarts(job.options_.fork_attributes.queue_timeout_ms * 1ms);
+    });
     return absl::OkStatus();
   }
 
@@ -241,8 +244,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
   absl::StatusOr<std::string> ForkProgram(const ff_task_queue_address& queue_address) {
     FF_RETURN_IF_ERROR(CheckPreviousFork());
-    FF_ASSIGN_OR_RETURN(std::string fork_id,
-                        parent_->ForkProgram(MakeForkOrder(options_, queue_address)));
+    map_protocol::ForkOrder order = MakeForkOrder(options_, queue_address);
+    if (!state_.ReadValue(&JobProgress::fork_id).empty())
+      order.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
+    FF_ASSIGN_OR_RETURN(std::string fork_id, parent_->ForkProgram(order));
     state_.UpdateValue([&fork_id](JobProgress& progress) {
       progress.fork_id = fork_id;
       progress.fork.clone_count = 0;

@@ -7,6 +7,7 @@
 
 #include "admin/parents/parent_limits.h"
 #include "admin/parents/parent_listener.h"
+#include "base/guest_protocol.h"
 #include "base/procfs.h"
 #include "base/random.h"
 #include "map/output/stale_logs.h"
@@ -115,6 +116,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
         reinterpret_cast<char*>(&order.parameters), sizeof order.parameters));
     // Unlike a job with a program of its own, this one can outlive the parent's host.
     order.parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
+    order.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
     return program_->ForkProgram(order);
   }
 

@@ -1,10 +1,12 @@
 #include "map/sort/sort_job.h"
 
+#include <iostream>
+
 namespace flockfork {
 namespace {
 
 constexpr uint64_t kFetchTimeoutMs = 3000;  // Doubles with each recovery without progress.
-constexpr int kMaxRecoveryCount = 8;
+constexpr int kMaxTimeoutDoublingCount = 8;
 // One more than a host runs at once. An idle host would repeat the ranges that only wait for the
 // submitting host's link. The queue's ordered window bounds their memory.
 constexpr size_t kRangesPerHolder = 3;
@@ -100,8 +102,9 @@ absl::Status SortJob::MergeRanges() {
 }
 
 absl::StatusOr<TaskPayload> SortJob::CreateRangePayload(size_t range_index) const {
-  RangeRequest request{.timeout_ms = kFetchTimeoutMs << recovery_count_,
-                       .round_index = round_index_};
+  RangeRequest request{
+      .timeout_ms = kFetchTimeoutMs << std::min(recovery_count_, kMaxTimeoutDoublingCount),
+      .round_index = round_index_};
   for (size_t task_index = 0; task_index < summaries_.size(); ++task_index) {
     const SortKey begin_key = splitters_[range_index].GetKeyBound(task_index);
     const SortKey end_key = splitters_[range_index + 1].GetKeyBound(task_index);
@@ -147,11 +150,11 @@ absl::Status SortJob::WriteRange(RangeSummary summary, std::string_view blocks) 
 }
 
 absl::Status SortJob::RecomputeLostRuns() {
-  if (++recovery_count_ > kMaxRecoveryCount) {
-    return absl::UnavailableError(absl::StrFormat(
-        "--sort has lost sorted runs %d times without progress; check that the clones' hosts "
-        "reach each other",
-        recovery_count_));
+  if (++recovery_count_ > kMaxTimeoutDoublingCount) {
+    std::cerr << absl::StrFormat(
+        "flockfork: --sort has lost sorted runs %d times in a row, and computes them again; check "
+        "the disks of the clones' hosts and the links between them\n",
+        recovery_count_);
   }
   const std::set<uint64_t> excluded_file_ids = partition_detector_.FinishRound();
   encoding_.ExcludeWorkers(excluded_file_ids);

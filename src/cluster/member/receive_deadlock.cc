@@ -1,0 +1,88 @@
+#include "cluster/member/receive_deadlock.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <map>
+
+#include "base/procfs.h"
+#include "cluster/member/member_rules.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kProbeTimeout = 500ms;
+
+bool IsInUntimedFutexWait(pid_t tid) {
+  const std::string text = ReadProcFile(tid, "syscall").value_or("");
+  const std::vector<absl::string_view> words = SplitWords(text);
+  const auto is_operation = [&](int operation) {
+    return GetWord(words, 2) == absl::StrFormat("%#x", operation);
+  };
+  return ParseNumber(GetWord(words, 0)) == SYS_futex && GetWord(words, 4) == "0x0" &&
+         (is_operation(FUTEX_WAIT_PRIVATE) || is_operation(FUTEX_WAIT_BITSET_PRIVATE) ||
+          is_operation(FUTEX_WAIT_BITSET_PRIVATE | FUTEX_CLOCK_REALTIME));
+}
+
+// Returns ProbeReceiverReply.activity_count, or 0 after an error.
+uint64_t ProbeReceiver(ChannelPool& channels, const ForkState& state, uint32_t clone_id,
+                       uint64_t deadlocked_activity_count = 0) {
+  const proto::MemberRecord& clone = state.members[clone_id];
+  if (!clone.has_host()) return 0;
+  proto::ProbeReceiverRequest request;
+  request.set_fork_id(state.record.fork_id());
+  request.mutable_member()->set_member_id(clone_id);
+  request.mutable_member()->set_attempt(clone.attempt());
+  request.set_deadlocked_activity_count(deadlocked_activity_count);
+  grpc::ClientContext call;
+  SetDeadline(call, Clock::now() + kProbeTimeout);
+  proto::ProbeReceiverReply reply;
+  proto::Control::Stub(channels.GetChannel(clone.host())).ProbeReceiver(&call, request, &reply);
+  return reply.activity_count();
+}
+
+}  // namespace
+
+std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver_count) {
+  const auto tids = ListProcDirectory(clone_pid, "task");
+  if (!tids.ok()) return std::nullopt;
+  uint64_t switch_count = 0;
+  size_t active_count = 0;
+  for (const pid_t tid : *tids) {
+    if (tid == clone_pid) continue;  // The leader thread runs no code of the program.
+    if (IsInUntimedFutexWait(tid)) {
+      const std::string status = ReadProcFile(tid, "status").value_or("");
+      switch_count += ParseNumber(FindField(status, "voluntary_ctxt_switches"));
+    } else if (++active_count > receiver_count) {
+      return std::nullopt;
+    }
+  }
+  return switch_count;
+}
+
+// A send returns only once its message is in the mailbox, so none is in transit while all clones
+// wait. The two rounds show that they did at one instant.
+void BreakReceiveDeadlock(ChannelPool& channels, const ForkState& state, uint32_t caller_id) {
+  std::map<uint32_t, uint64_t> activity_counts;  // By member ID.
+  for (uint32_t member_id = 0; member_id < state.members.size(); ++member_id) {
+    if (!HasEnded(state.members[member_id])) activity_counts[member_id] = 0;
+  }
+  if (caller_id == kParentId || activity_counts.empty() ||
+      activity_counts.begin()->first != caller_id) {
+    return;
+  }
+  for (auto& [clone_id, activity_count] : activity_counts) {
+    activity_count = ProbeReceiver(channels, state, clone_id);
+    if (activity_count == 0) return;
+  }
+  for (const auto& [clone_id, activity_count] : activity_counts) {
+    if (ProbeReceiver(channels, state, clone_id) != activity_count) return;
+  }
+  for (const auto& [clone_id, activity_count] : activity_counts) {
+    ProbeReceiver(channels, state, clone_id, activity_count);
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,49 @@
+"""Barrier calls whose timeout expires while the caller's daemon is stopped."""
+
+import os
+import signal
+import sys
+import time
+
+import pytest
+from local_pool import wait_until
+
+# Each member reports the outcome of its last call as the name of a directory.
+SCRIPT = """
+import os, sys, time, flockfork
+def call_barrier(timeout):
+    try:
+        cluster.wait_barrier(timeout)
+        return "opened"
+    except TimeoutError:
+        return "timeout"
+cluster = flockfork.fork(1, timeout=60)
+if cluster.is_clone:
+    if sys.argv[1] == "True":
+        call_barrier(0)
+    cluster.send_message(0, b"")
+else:
+    cluster.receive_message()
+    print(cluster.fork_id, flush=True)
+while not os.path.exists(f"start{cluster.member_id}"):
+    time.sleep(0.02)
+os.mkdir(f"{cluster.member_id}.{call_barrier(1)}")
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("has_clone_tried", [False, True])
+def test_call_counts_only_if_it_succeeds(create_pool, tmp_path, has_clone_tried):
+    pool = create_pool(2)
+    command = [sys.executable, "-c", SCRIPT, has_clone_tried]
+    fork_id = pool.start_command("run", "--", *command, cwd=tmp_path).stdout.readline().strip()
+    wait_until(lambda: "host1" in pool.read_json("inspect", fork_id)["memory_servers"])
+    daemon_pid = pool.get_daemon_pid("host0")
+    (tmp_path / "start0").touch()
+    time.sleep(0.5)
+    os.kill(daemon_pid, signal.SIGSTOP)
+    (tmp_path / "start1").touch()
+    clone_outcome = wait_until(lambda: list(tmp_path.glob("1.*")))[0].suffix
+    time.sleep(5)  # The library gives up 2 s after the timeout of each of two calls.
+    os.kill(daemon_pid, signal.SIGCONT)
+    assert wait_until(lambda: list(tmp_path.glob("0.*")))[0].suffix == clone_outcome

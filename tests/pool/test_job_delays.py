@@ -1,0 +1,115 @@
+"""Drains and long or repeated faults only delay a job."""
+
+import contextlib
+import os
+import re
+import time
+
+import test_map_sort
+from local_pool import wait_until
+from test_elastic_jobs import create_job, finish_job, occupy_hosts
+from test_resident_parents import EXPECTED_OUTPUT, Client, read_output
+
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+
+
+def read_wait_reason(pool):
+    forks = [fork for fork in pool.read_json("forks") if fork["state"] == "queued"]
+    return pool.read_json("inspect", forks[0]["fork_id"])["wait_reason"] if forks else ""
+
+
+def test_draining_host_refuses_only_new_jobs_of_new_parents(create_pool, tmp_path):
+    pool = create_pool(4)
+    client = Client(pool, tmp_path)
+    client.start_ready_parent()
+    job = create_job(tmp_path / "job")
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    job.wait_for_clones_at_gate(process)
+    pool.run_command("drain", "host0", "--no-wait")
+    pool.inject_fault("host0", "restart")
+    finish_job(job, process)
+    assert read_output(client.start_job("--host=host1")) == EXPECTED_OUTPUT
+    assert "host0 is draining" in job.run_map(pool, check=False).stderr
+    pool.run_command("drain", "host0")
+
+
+def test_job_waits_for_its_daemon_until_its_queue_timeout(create_pool, tmp_path):
+    pool = create_pool(4)
+    job, timed_job = create_job(tmp_path / "job"), create_job(tmp_path / "timed_job")
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    job.wait_for_clones_at_gate(process)
+    timed_process = timed_job.start_gated_map(
+        pool, "--allow-split-dependence", "--queue-timeout-seconds=17"
+    )
+    timed_job.wait_for_clones_at_gate(timed_process)
+    pool.inject_fault("host0", "kill-daemon")
+    assert timed_process.wait(timeout=120) == 1
+    time.sleep(1)
+    pool.inject_fault("host0", "restart")
+    finish_job(job, process)
+
+
+def test_job_outlasts_many_starts_that_time_out(create_pool, tmp_path):
+    pool = create_pool(2)
+    pool.add_input_rules("host1", "ip protocol udp drop")
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    arguments = job.format_arguments()
+    arguments[arguments.index("--fork-timeout-ms=60000")] = "--fork-timeout-ms=2500"
+    process = pool.start_command(*arguments, cwd=tmp_path)
+
+    def has_failed_five_starts():
+        assert process.poll() is None, process.communicate()
+        return pool.read_daemon_log("host0").count("returns to the queue") >= 4
+
+    wait_until(has_failed_five_starts, timeout_seconds=120)
+    pool.delete_input_rules("host1")
+    assert process.wait(timeout=120) == 0, process.communicate()
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_wait_reason_omits_hosts_that_the_job_never_uses(create_pool, tmp_path):
+    pool = create_pool(3, settings={"max_clone_count": 1})
+    occupy_hosts(pool, 2)
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    job.start_gated_map(pool, "--clone-hosts=host1")
+    wait_until(lambda: read_wait_reason(pool))
+    time.sleep(1)  # The fork's queue entry follows its record.
+    assert "host2" not in read_wait_reason(pool)
+
+
+def test_sort_outlasts_many_recoveries_in_a_row(shared_pool, tmp_path):
+    job = test_map_sort.create_job(tmp_path, padding_bytes=1)
+    job.clone_count = 1
+    gate_path = tmp_path / "gate"
+    os.mkfifo(gate_path)
+    # The last task waits in each round, until the test has erased a run of another task.
+    last_name = job.mates[0][-1].split()[0]
+    rule = f'$1 == "{last_name}" {{ getline line < "{gate_path}" }}'
+    job.command[-2] = rule + test_map_sort.ALIGNER_SCRIPT
+    (tmp_path / "clone_disk").mkdir()
+    job.command = ["env", f"TMPDIR={tmp_path}/clone_disk", *job.command]
+    process = test_map_sort.start_sort(shared_pool, job, "--allow-split-dependence", "--cores=1")
+    fd = wait_until(lambda: test_map_sort.open_run_file(job), timeout_seconds=180)
+
+    def open_gate():
+        assert process.poll() is None, process.communicate()
+        with contextlib.suppress(OSError):
+            return os.open(gate_path, os.O_WRONLY | os.O_NONBLOCK)
+
+    def erase_frames():
+        content = os.pread(fd, os.fstat(fd).st_size, 0)
+        for frame in re.finditer(re.escape(ZSTD_MAGIC), content):
+            os.pwrite(fd, bytes(len(ZSTD_MAGIC)), frame.start())
+
+    for round_index in range(11):
+        gate_fd = wait_until(open_gate)
+        gate_path.unlink()
+        if round_index < 10:
+            os.mkfifo(gate_path)
+            erase_frames()
+        os.close(gate_fd)
+    os.close(fd)
+    assert "lost sorted runs 9 times in a row" in test_map_sort.wait_for_exit(process)
+    test_map_sort.assert_equals_samtools(job, ["*"])
