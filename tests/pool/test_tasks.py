@@ -260,8 +260,8 @@ def test_clones_end_once_the_queue_is_gone(create_pool, window_bytes, is_daemon_
 
 def test_timed_out_claim_of_a_committed_clone_keeps_no_receive_waiting(shared_pool):
     fork = ScriptedFork(shared_pool, 1)
-    assert fork.call_clone(1, "claim 500")[0] == -errno.ETIMEDOUT
+    assert fork.call_clone(1, "claim 500")[0] == -ETIMEDOUT
     assert fork.call_clone(1, "commit 0 result") == (0, "")
     assert fork.call_parent("submit -1 input")[0] == 0
-    assert fork.call_parent("output 60000")[0] == -errno.EHOSTDOWN
+    assert fork.call_parent("output 60000")[0] == -EHOSTDOWN
     assert fork.call_parent("kill 0") == (0, "")
