@@ -103,6 +103,7 @@ class CloneOutput:
         }
         shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
         self._display_publisher = getattr(shell, "display_pub", None)
+        self._kernel = getattr(shell, "kernel", None)
         if self._display_publisher is not None:
             self._functions[0] = self._display_publisher.publish
         self._calls: list[Call] = []
@@ -126,6 +127,8 @@ class CloneOutput:
                 setattr(sys, name, self._forward_stream(fd))
         if self._display_publisher is not None:
             self._display_publisher.publish = partial(self._record_call, 0)
+        if self._kernel is not None:  # input() would wait for the parent's front end.
+            self._kernel._allow_stdin = False
         for reference in list(getattr(logging, "_handlerList")):
             handler = reference()
             if handler is not None and not self._works_in_clone(handler):

@@ -536,6 +536,7 @@ def test_jupyter_kernel(run_script):
                 ("flockfork.map(display, [7]);", "7"),
                 ("flockfork.map(logging.warning, ['text']);", "WARNING:root:text\\n"),
                 ("flockfork.map(lambda n: 1 / n, [0])", "ZeroDivisionError"),
+                ("flockfork.map(lambda _: input(), [0])", "StdinNotImplementedError"),
             ]:
                 assert (actual := execute_cell(code)) == expected, (code, actual)
             start_thread(interrupt_job)
