@@ -87,13 +87,13 @@ std::optional<EtcdLeader> EtcdLeader::FindLeader(const EtcdCluster& cluster,
   return leader;
 }
 
-absl::StatusOr<nlohmann::json> EtcdLeader::RunEtcdctl(
-    const std::vector<std::string>& arguments) const {
+absl::StatusOr<nlohmann::json> EtcdCluster::RunEtcdctl(
+    const std::string& client_url, const std::vector<std::string>& arguments) const {
   std::vector<std::string> command = {"etcdctl",
-                                      "--endpoints=" + client_url_,
-                                      "--cacert=" + cluster_.tls.ca_path.string(),
-                                      "--cert=" + cluster_.tls.certificate_path.string(),
-                                      "--key=" + cluster_.tls.key_path.string(),
+                                      "--endpoints=" + client_url,
+                                      "--cacert=" + tls.ca_path.string(),
+                                      "--cert=" + tls.certificate_path.string(),
+                                      "--key=" + tls.key_path.string(),
                                       "--command-timeout=3s",
                                       "--write-out=json"};
   command.insert(command.end(), arguments.begin(), arguments.end());

@@ -28,6 +28,8 @@ struct EtcdCluster {
   const EtcdMember& GetSelf() const { return members[self_index]; }
   // Returns the options with which both etcd and `etcdctl snapshot restore` create a cluster.
   std::vector<std::string> GetBootstrapArguments(const std::string& cluster_token) const;
+  absl::StatusOr<nlohmann::json> RunEtcdctl(const std::string& client_url,
+                                            const std::vector<std::string>& arguments) const;
 
   DaemonConfig::Tls tls;
   std::vector<EtcdMember> members;
@@ -52,7 +54,9 @@ class EtcdLeader {
  private:
   EtcdLeader(const EtcdCluster& cluster, std::string client_url, nlohmann::json raft_status);
   absl::Status RemoveMember(uint64_t former_id) const;
-  absl::StatusOr<nlohmann::json> RunEtcdctl(const std::vector<std::string>& arguments) const;
+  absl::StatusOr<nlohmann::json> RunEtcdctl(const std::vector<std::string>& arguments) const {
+    return cluster_.RunEtcdctl(client_url_, arguments);
+  }
 
   const EtcdCluster& cluster_;
   std::string client_url_;

@@ -26,6 +26,12 @@ constexpr uint64_t kBootstrapTerm = 1;
 
 uint64_t GetPaddingBytes(uint64_t record_bytes) { return -record_bytes % kHeaderBytes; }
 
+uint64_t ReadRecordSize(std::istream& segment) {
+  uint64_t header = 0;
+  segment.read(reinterpret_cast<char*>(&header), kHeaderBytes);
+  return header % (uint64_t{1} << kPaddingShift);
+}
+
 uint32_t ExtendChecksum(uint32_t checksum, std::string& data) {
   return ~crc32_iscsi(reinterpret_cast<unsigned char*>(data.data()), static_cast<int>(data.size()),
                       ~checksum);
@@ -49,7 +55,7 @@ void ApplyRecord(const Record& record, LogState& state) {
 
 }  // namespace
 
-const LogState& EtcdLog::ReadNewRecords() {
+std::set<std::filesystem::path> EtcdLog::ListLaterSegments() const {
   std::set<std::filesystem::path> later_paths;
   std::error_code error;
   for (std::filesystem::directory_iterator file(directory_, error), end; file != end;
@@ -58,6 +64,41 @@ const LogState& EtcdLog::ReadNewRecords() {
       later_paths.insert(*file);
     }
   }
+  return later_paths;
+}
+
+bool EtcdLog::IsIntact(const std::filesystem::path& member_directory) {
+  EtcdLog log(member_directory);
+  for (const std::filesystem::path& path : log.ListLaterSegments()) {
+    log.segment_path_ = path;
+    log.offset_ = 0;
+    log.ReadSegment();
+    if (!log.IsAtEndOrTornRecord()) return false;
+  }
+  return !log.has_gap_;
+}
+
+// Segments are preallocated, so a sector that a write has not reached holds zeros.
+bool EtcdLog::IsAtEndOrTornRecord() const {
+  constexpr uint64_t kSectorBytes = 512;
+  std::ifstream segment(segment_path_, std::ios::binary);
+  segment.seekg(static_cast<std::streamoff>(offset_));
+  const uint64_t record_bytes = ReadRecordSize(segment);
+  if (record_bytes == 0 || record_bytes > kMaxRecordBytes) return record_bytes == 0;
+  const uint64_t end_offset = offset_ + kHeaderBytes + record_bytes + GetPaddingBytes(record_bytes);
+  std::string part;
+  for (uint64_t offset = offset_ + kHeaderBytes; offset < end_offset; offset += part.size()) {
+    part.resize(std::min(end_offset - offset, kSectorBytes - offset % kSectorBytes));
+    if (!segment.read(part.data(), std::ssize(part)) ||
+        part.find_first_not_of('\0') == std::string::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
+const LogState& EtcdLog::ReadNewRecords() {
+  std::set<std::filesystem::path> later_paths = ListLaterSegments();
   // The last segment may have no entry yet.
   while (later_paths.size() > 2) later_paths.erase(later_paths.begin());
   ReadSegment();
@@ -76,9 +117,7 @@ void EtcdLog::ReadSegment() {
 }
 
 bool EtcdLog::ReadRecord(std::istream& segment) {
-  uint64_t header = 0;
-  segment.read(reinterpret_cast<char*>(&header), kHeaderBytes);
-  const uint64_t record_bytes = header % (uint64_t{1} << kPaddingShift);
+  const uint64_t record_bytes = ReadRecordSize(segment);
   if (record_bytes == 0 || record_bytes > kMaxRecordBytes) return false;
   std::string bytes(record_bytes + GetPaddingBytes(record_bytes), '\0');
   Record record;
@@ -90,6 +129,7 @@ bool EtcdLog::ReadRecord(std::istream& segment) {
       record.checksum() != ExtendChecksum(checksum_, *record.mutable_data())) {
     return false;
   }
+  has_gap_ |= record.type() == Record::CHECKSUM && checksum_ != 0 && record.checksum() != checksum_;
   checksum_ = record.checksum();
   offset_ += kHeaderBytes + bytes.size();
   ApplyRecord(record, state_);

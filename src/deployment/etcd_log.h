@@ -4,6 +4,7 @@
 #include <compare>
 #include <filesystem>
 #include <istream>
+#include <set>
 
 #include "base/status.h"
 
@@ -38,17 +39,24 @@ class EtcdLog {
   // Reads up to the first incomplete or corrupt record.
   const LogState& ReadNewRecords();
 
+  // Reads all segments. Returns false if etcd would refuse them: it repairs only a torn write at
+  // the end of the last one.
+  static bool IsIntact(const std::filesystem::path& member_directory);
+
   // Appends a record that marks every entry as committed. Only for a copy that no etcd has open.
   absl::Status CommitAllEntries();
 
  private:
+  std::set<std::filesystem::path> ListLaterSegments() const;
   void ReadSegment();
+  bool IsAtEndOrTornRecord() const;
   bool ReadRecord(std::istream& segment);
 
   std::filesystem::path directory_;
   std::filesystem::path segment_path_;
   uint64_t offset_ = 0;  // Of the next record in segment_path_.
   uint32_t checksum_ = 0;
+  bool has_gap_ = false;  // A segment does not continue the records that were read before it.
   LogState state_;
 };
 

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kMinRetryInterval = 20ms;
 constexpr Duration kMaxRetryInterval = 500ms;
 constexpr Duration kMonitorExitTimeout = 10s;
+constexpr int kMaxFailedStartCount = 3;
 constexpr char kExistingClusterOption[] = "--initial-cluster-state=existing";
 
 // The log monitor of an etcd that has just exited still holds the lock and the report port.
@@ -77,12 +78,20 @@ class MemberLauncher {
 
  private:
   void UpdateReport() {
+    const std::string identity = files_.GetDirectoryIdentity();
+    // The member's disk has been mounted since the start.
+    if (std::exchange(directory_identity_, identity) != identity && files_.IsOriginalDirectory()) {
+      initial_log_.reset();
+    }
     const LogState log = EtcdLog(files_.GetMemberDirectory()).ReadNewRecords();
     if (!initial_log_.has_value()) initial_log_ = log;
-    // A damaged database counts as lost, so that no member waits for this one's log.
-    if (log.cluster_id == 0 || (log != intact_log_ && IsDatabaseIntact(files_))) intact_log_ = log;
+    // Damaged data counts as lost, so that no member waits for this one's log.
+    if (log.cluster_id == 0 || (log != intact_log_ && IsDatabaseIntact(files_) &&
+                                EtcdLog::IsIntact(files_.GetMemberDirectory()))) {
+      intact_log_ = log;
+    }
     report_ = files_.CreateReport(log == intact_log_ ? log : LogState());
-    if (log != intact_log_) report_.rollback_evidence = "has a damaged database";
+    if (log != intact_log_) report_.rollback_evidence = "has a damaged database or log";
     // The copy may be incomplete.
     if (log != initial_log_ && !report_.is_current) report_.rollback_evidence = "is a copy";
     reporter_.PublishReport(report_);
@@ -124,7 +133,9 @@ class MemberLauncher {
 
   absl::StatusOr<StartPlan> JoinQuorum(const EtcdLeader& leader) {
     FF_RETURN_IF_ERROR(LockMember());
-    FF_ASSIGN_OR_RETURN(const bool can_continue, leader.CanContinueLog(report_.log));
+    FF_ASSIGN_OR_RETURN(bool can_continue, leader.CanContinueLog(report_.log));
+    // Some damage shows only when etcd loads the data.
+    can_continue &= files_.ReadFailedStartCount() < kMaxFailedStartCount;
     if (can_continue && report_.is_current) return StartPlan{};
     FF_RETURN_IF_ERROR(leader.CommitBarrier());
     if (can_continue && report_.rollback_evidence.empty()) return StartPlan{};
@@ -178,6 +189,7 @@ class MemberLauncher {
   absl::Status RecordStart(const StartPlan& plan) {
     FF_RETURN_IF_ERROR(files_.RecordDirectoryIdentity());
     FF_RETURN_IF_ERROR(files_.RemoveFounderMarker());
+    files_.WriteFailedStartCount(files_.ReadFailedStartCount() + 1);
     report_.cluster_token = plan.cluster_token;
     if (plan.cluster_token.empty()) {
       report_.init_id = 0;
@@ -199,6 +211,7 @@ class MemberLauncher {
   const MemberFiles files_;
   MemberReporter reporter_;
   MemberReport report_;
+  std::string directory_identity_;
   std::optional<LogState> initial_log_;
   LogState intact_log_;
   UniqueFd lock_;  // The log monitor inherits it.
@@ -230,7 +243,9 @@ absl::Status InitializeEtcdMember(const DaemonConfig& config) {
     FF_RETURN_IF_ERROR(files.RecordDirectoryIdentity());
     files.DiscardData();
   }
-  return files.WriteFounderMarker(snapshot_revision);
+  const LogState log = EtcdLog(files.GetMemberDirectory()).ReadNewRecords();
+  return files.WriteFounderMarker(snapshot_revision,
+                                  log.is_restored_snapshot ? 0 : log.last_entry.term);
 }
 
 absl::Status ConfirmEtcdMember(const DaemonConfig& config) {

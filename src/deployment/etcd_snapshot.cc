@@ -73,6 +73,7 @@ absl::Status ReplayLog(const std::filesystem::path& directory,
 }  // namespace
 
 bool IsDatabaseIntact(const MemberFiles& files) {
+  if (std::filesystem::exists(files.GetCorruptionMarkerPath())) return false;
   return RunProgram({"etcdctl", "snapshot", "status", files.GetMemberDirectory() / "snap/db"}).ok();
 }
 

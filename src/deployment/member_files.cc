@@ -19,6 +19,7 @@ namespace flockfork {
 namespace {
 
 constexpr char kFounderMarkerName[] = "founder";
+constexpr char kFailedStartsName[] = "failed-starts";
 constexpr char kAddressName[] = "address";
 constexpr char kIdentityName[] = "directory-identity";
 
@@ -69,7 +70,8 @@ bool MemberFiles::HasWriteAheadLog() const {
 
 MemberReport MemberFiles::CreateReport(const LogState& log) const {
   MemberReport report{.name = name_, .log = log};
-  std::ifstream(directory_ / kFounderMarkerName) >> report.init_id >> report.init_revision;
+  std::ifstream(directory_ / kFounderMarkerName) >> report.init_id >> report.init_revision >>
+      report.init_term;
   if (log.cluster_id == 0) return report;
   // Such a marker was left by `store init` before the data was copied into the directory.
   if (report.init_revision == 0) report.init_id = 0;
@@ -117,6 +119,21 @@ absl::Status MemberFiles::RecordDirectoryIdentity() const {
   return UpdateTextFile(directory_ / kIdentityName, GetDirectoryIdentity());
 }
 
+bool MemberFiles::IsOriginalDirectory() const {
+  return ReadTextFile(directory_ / kIdentityName).value_or("") == GetDirectoryIdentity();
+}
+
+int MemberFiles::ReadFailedStartCount() const {
+  int count = 0;
+  std::ifstream(GetMemberDirectory() / kFailedStartsName) >> count;
+  return count;
+}
+
+// The write fails if the member has no data yet.
+void MemberFiles::WriteFailedStartCount(int count) const {
+  WriteTextFile(GetMemberDirectory() / kFailedStartsName, absl::StrCat(count)).IgnoreError();
+}
+
 bool MemberFiles::IsDataCopied() const {
   const std::string identity = ReadTextFile(directory_ / kIdentityName).value_or("");
   return !identity.empty() && identity != GetDirectoryIdentity();
@@ -160,9 +177,11 @@ std::optional<RecordedLog> MemberFiles::ReadPositionFile(const std::filesystem::
   return file && is_original && boot_id == boot_id_ ? std::optional(record) : std::nullopt;
 }
 
-absl::Status MemberFiles::WriteFounderMarker(int64_t snapshot_revision) const {
+absl::Status MemberFiles::WriteFounderMarker(int64_t snapshot_revision,
+                                             uint64_t snapshot_term) const {
   return WriteTextFile(directory_ / kFounderMarkerName,
-                       absl::StrCat(GenerateRandom<uint64_t>() | 1, " ", snapshot_revision, "\n"));
+                       absl::StrCat(GenerateRandom<uint64_t>() | 1, " ", snapshot_revision, " ",
+                                    snapshot_term, "\n"));
 }
 
 absl::Status MemberFiles::RemoveFounderMarker() const {

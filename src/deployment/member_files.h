@@ -25,7 +25,17 @@ class MemberFiles {
   std::filesystem::path GetMemberDirectory() const { return directory_ / "member"; }
   std::filesystem::path GetSnapshotPath() const { return directory_ / "init-snapshot.db"; }
   std::filesystem::path GetTemporaryDirectory() const { return directory_ / "temporary"; }
+  // Exists once the data has differed from a majority's. It is discarded with the data.
+  std::filesystem::path GetCorruptionMarkerPath() const { return GetMemberDirectory() / "corrupt"; }
   bool HasWriteAheadLog() const;
+
+  std::string GetDirectoryIdentity() const;
+  // Returns whether the directory has the identity that RecordDirectoryIdentity has stored in it.
+  bool IsOriginalDirectory() const;
+
+  // The number of successive starts after which etcd has not answered a request.
+  int ReadFailedStartCount() const;
+  void WriteFailedStartCount(int count) const;
 
   MemberReport CreateReport(const LogState& log) const;
 
@@ -36,13 +46,12 @@ class MemberFiles {
   // The record is valid until the next boot. A restore of the data does not affect it.
   absl::Status RecordCurrentLog(const RecordedLog& record) const;
 
-  absl::Status WriteFounderMarker(int64_t snapshot_revision) const;
+  absl::Status WriteFounderMarker(int64_t snapshot_revision, uint64_t snapshot_term) const;
   absl::Status RemoveFounderMarker() const;
   // Moves etcd's data, if there is any, to discarded-member.
   void DiscardData() const;
 
  private:
-  std::string GetDirectoryIdentity() const;
   bool IsDataCopied() const;
   std::optional<RecordedLog> ReadRecordedLog() const;
   std::optional<RecordedLog> ReadPositionFile(const std::filesystem::path& path) const;

@@ -8,6 +8,7 @@
 #include "base/pidfd.h"
 #include "base/pipe.h"
 #include "base/text_file.h"
+#include "deployment/corruption_check.h"
 
 namespace flockfork {
 
@@ -15,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry,
                                    is_restored_snapshot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
-                                   init_revision, cluster_token)
+                                   init_revision, init_term, cluster_token)
 
 namespace {
 
@@ -104,6 +105,18 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
   sigaddset(&wake_signals, SIGIO);
   sigprocmask(SIG_BLOCK, &wake_signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGIO);
+
+  if (cluster_.members.size() > 2) {
+    std::thread([&] {
+      while (!cluster_.GetSelf().FetchRaftStatus(https_)) std::this_thread::sleep_for(100ms);
+      files_.WriteFailedStartCount(0);
+      WaitForCorruption(cluster_);
+      spdlog::error(
+          "this member's database differs from the majority's; its next start replaces it");
+      WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
+      KillProcess(etcd_pidfd.Get());
+    }).detach();
+  }
 
   EtcdLog log(files_.GetMemberDirectory());
   UniqueFd log_directory;

@@ -98,8 +98,11 @@ absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> report
                         "and run `flockfork store init` there again",
                         first->name, member.name));
   }
-  const auto newest = std::ranges::max_element(reports, {}, [](const MemberReport& member) {
-    return std::tie(member.init_revision, member.name);
+  // The uncommitted entries of a deposed leader can give its snapshot the highest revision.
+  const uint64_t newest_term = std::ranges::max(reports, {}, &MemberReport::init_term).init_term;
+  const auto newest = std::ranges::max_element(reports, {}, [&](const MemberReport& member) {
+    const bool is_superseded = member.init_term != 0 && member.init_term < newest_term;
+    return std::pair(is_superseded ? 0 : member.init_revision, member.name);
   });
   if (newest->init_revision != 0) plan.snapshot_member_index = newest - reports.begin();
   return plan;

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 
@@ -156,6 +157,87 @@ def test_member_with_the_newest_log_and_a_damaged_database_is_replaced(create_po
     os.truncate(pool.get_data_directory(leader) / "etcd/member/snap/db", 8192)
     pool.inject_fault(",".join(STORES), "restart")
     assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
+def test_member_with_a_damaged_earlier_log_segment_is_replaced(create_pool):
+    pool = create_pool(1)
+    log_directory = pool.get_data_directory("store1") / "etcd/member/wal"
+    while len(list(log_directory.glob("*.wal"))) < 2:
+        # A transaction whose condition fails takes space only in the log.
+        branch = f"put filler {'x' * 60_000}\n"
+        request = 'version("absent") = "1"\n\n' + "".join(
+            branch.replace("filler", str(index)) for index in range(24)
+        )
+        with tempfile.TemporaryFile("w+") as file:
+            print(request, "\n", sep="", file=file)
+            file.seek(0)
+            pool.run_etcdctl("store1", "txn", stdin=file)
+    pool.run_etcdctl("store1", "put", "key", "confirmed")
+    pool.inject_fault("store1", "kill")
+    with open(min(log_directory.glob("*.wal")), "r+b") as segment:
+        segment.seek(30_000_000)
+        segment.write(b"damaged" * 10)
+    pool.inject_fault("store1", "restart")
+    assert read_key(pool, "store1") == "confirmed"
+
+
+# The length in the second case exceeds the record, so that etcd exits at every start.
+@pytest.mark.parametrize("damaged_value", [b"\x09corrupted", b"\x7fconfirmed"])
+def test_member_with_a_changed_value_is_replaced(create_pool, damaged_value):
+    pool = create_pool(1)
+    pool.run_etcdctl("store1", "put", "key", "confirmed")
+    database_path = pool.get_data_directory("store1") / "etcd/member/snap/db"
+    wait_until(lambda: b"confirmed" in database_path.read_bytes())
+    pool.run_etcdctl("store1", "put", "other", "later value")
+    wait_until(lambda: b"later value" in database_path.read_bytes())
+    pool.inject_fault("store1", "kill")
+    database_path.write_bytes(database_path.read_bytes().replace(b"\x09confirmed", damaged_value))
+
+    def restart_until_replaced():  # As the unit's Restart=always does.
+        if not pool.get_daemon_pid("store1"):
+            pool.run_command("local", "fault", "store1", "restart", check=False)
+        return (pool.get_data_directory("store1") / "etcd/discarded-member").exists()
+
+    wait_until(restart_until_replaced, timeout_seconds=120)
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
+def test_members_start_once_their_disks_are_mounted(create_pool):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "confirmed")
+    power_off(pool, STORES)
+    directories = [pool.get_data_directory(store) for store in STORES]
+    for directory in directories:
+        (directory / "etcd").rename(directory / "unmounted")
+    start_waiting_stores(pool, STORES)
+    for directory in directories:
+        (directory / "unmounted").rename(directory / "etcd")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+
+
+def test_init_prefers_a_commit_to_more_entries_of_a_deposed_leader(create_pool):
+    pool = create_pool(1)
+    pool.inject_fault("host0", "kill")
+    followers = [store for store in STORES if is_follower(pool, store)][:2]
+    (leader,) = set(STORES) - set(followers)
+    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[leader]
+    # The writes must reach the leader before it notices the loss of its quorum.
+    script = f"""
+        kill -KILL {' '.join(str(pool.get_daemon_pid(store)) for store in followers)}
+        for index in $(seq 20); do
+          etcdctl --endpoints=https://{address}:2379 --cacert=ca.crt --cert=host.crt \\
+            --key=host.key --command-timeout=2s put uncommitted $index &
+        done
+        wait"""
+    pool.run_command("local", "exec", leader, "--", "sh", "-c", script, cwd=pool.directory / leader)
+    pool.inject_fault(leader, "kill")
+    pool.inject_fault(",".join(followers), "restart")
+    put = ("put", "key", "confirmed", "--command-timeout=5s")
+    wait_until(lambda: pool.run_etcdctl(followers[0], *put, check=False))
+    power_off(pool, STORES)
+    run_store_command(pool, "init", STORES)
+    pool.inject_fault(",".join(STORES), "restart")
+    assert pool.run_etcdctl(leader, "get", "key", "--print-value-only").strip() == "confirmed"
 
 
 def test_etcd_ends_with_its_log_monitor(create_pool):

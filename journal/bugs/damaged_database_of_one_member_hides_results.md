@@ -1,0 +1,20 @@
+# One damaged bit in one member's database hid a result
+
+**Found by.** A tester (a model), area `upgrades`. Script: `damaged_database_of_one_member_hides_results.sh`.
+
+**Symptom.** Daemons that used that member saw no record of a commit, and `results` exited 0 without it.
+
+**Cause.** etcd's database has no checksums, and nothing compared the members.
+
+**Fix.** The log monitor compares its member's `HashKV` with the others' after the start and every 10 s. After three
+mismatches with a majority it marks the data and kills etcd, and the next start replaces the member.
+
+| Option | Outcome |
+|---|---|
+| `--experimental-initial-corrupt-check` | Rejected: it compares nothing once the others have compacted that revision, which takes a minute, and a healthy member also exits beside a damaged one |
+| `--experimental-corrupt-check-time` | Rejected: its alarm stops the whole cluster |
+
+**Remaining.** Until the check, the member answers with the damaged record: `damaged_member_answers_until_hash_check`.
+Preventing that needs each read to go to two members. The cost of the fix is a scan of the database for each check.
+
+**Test.** The first case of `test_member_with_a_changed_value_is_replaced`. It failed on the old code.
