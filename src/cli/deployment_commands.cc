@@ -1,6 +1,8 @@
 // The commands that set up a pool on separate machines.
 #include <absl/strings/str_split.h>
 
+#include <map>
+
 #include "cli/command.h"
 #include "deployment/certificates.h"
 #include "deployment/etcd_member.h"
@@ -17,10 +19,16 @@ struct CertificatesOptions {
 
 absl::Status WriteHostFiles(const CertificatesOptions& options) {
   const std::filesystem::path directory = options.output_directory;
-  FF_ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::Open(directory));
+  std::map<std::string, std::string> addresses;
   for (const std::string& host : options.hosts) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(host, absl::MaxSplits('=', 1));
-    const auto& [name, address] = parts;
+    if (addresses.insert(parts).first->second != parts.second) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("the host name \"%s\" has two addresses", parts.first));
+    }
+  }
+  FF_ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::Open(directory));
+  for (const auto& [name, address] : addresses) {
     FF_RETURN_IF_ERROR(authority.IssueCertificate(name, address, directory / name));
     if (options.config_template.store_addresses.empty()) continue;
     FF_RETURN_IF_ERROR(WriteHostConfig(options.config_template, name, address, directory / name));

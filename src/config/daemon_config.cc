@@ -9,6 +9,7 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/machine.h"
 #include "base/text_file.h"
@@ -83,6 +84,10 @@ void ReadAddresses(TableReader& reader, DaemonConfig& config) {
   const auto is_valid = [](const auto& text) { return ParseEtcdEndpoint(text).has_value(); };
   if (config.etcd_endpoints.empty() || !std::ranges::all_of(config.etcd_endpoints, is_valid)) {
     reader.RejectValue("etcd_endpoints", "an array of \"IPV4_ADDRESS:PORT\" strings");
+  }
+  const auto& endpoints = config.etcd_endpoints;
+  if (std::set(endpoints.begin(), endpoints.end()).size() < endpoints.size()) {
+    reader.RejectValue("etcd_endpoints", "an array without duplicates");
   }
 }
 

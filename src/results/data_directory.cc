@@ -117,6 +117,13 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
         "release that wrote it, or choose another data_directory",
         path.string(), version, kFormatVersion));
   }
+  if (version.empty() && !fs::exists(path / kForksName, error) &&
+      fs::exists(path / kTemporaryName, error) && !fs::is_empty(path / kTemporaryName, error)) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s has files that flockforkd did not create and would delete; move them, or choose "
+        "another data_directory",
+        (path / kTemporaryName).string()));
+  }
   FF_RETURN_IF_ERROR(DeleteTree(path / kTemporaryName));
   FF_RETURN_IF_ERROR(CreateDirectory(path / kTemporaryName));
   FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));

@@ -43,6 +43,22 @@ def test_invalid_host_gets_no_certificate(cli, tmp_path, host):
     assert list(tmp_path.rglob("host.*")) == []
 
 
+def test_duplicate_host_or_member_is_refused(cli, tmp_path):
+    result = issue_files(cli, tmp_path, "a=192.0.2.1", "a=192.0.2.2", check=False)
+    assert result.returncode == 1 and "has two addresses" in result.stderr
+    result = issue_files(cli, tmp_path, "--store=127.0.0.1", "a=192.0.2.1", check=False)
+    assert result.returncode == 1 and "without duplicates" in result.stderr
+
+
+def test_daemon_deletes_no_file_of_an_existing_directory(create_pool):
+    pool = create_pool(1, network_only=True)
+    path = pool.get_data_directory("host0") / "temporary/notes"
+    path.parent.mkdir()
+    path.touch()
+    result = pool.run_command("local", "fault", "host0", "restart", check=False)
+    assert path.exists() and "did not create and would delete" in result.stderr
+
+
 def test_authority_without_its_key_is_not_replaced(cli, tmp_path):
     issue_files(cli, tmp_path)
     certificate = (tmp_path / "ca.crt").read_text()
