@@ -7,9 +7,10 @@
 
 **Cause.** Every source timeout was final.
 
-**Fix.** The attempt is retriable if a complete standby answers a control call. Without a standby it
-stays final, because the parent's host also answers after its snapshot has exited. A clone that needs a
+**Fix.** The attempt is retriable if a complete standby answers a control call. The parent's host
+also answers after its snapshot has exited, but then it reports each fault as a miss. So it counts unless the clone's host has had such a report. A clone that needs a
 changed served file can now use all its attempts.
 
 **Test.** `test_clone_whose_host_receives_no_pages_restarts_if_a_standby_has_them`. It failed with
 0.4.0's programs.
+`test_clone_whose_host_receives_no_pages_restarts_without_a_standby` failed while only standbys counted.

@@ -10,8 +10,10 @@ a kill that followed its exit.
 
 **Fix.** Once the clone has exited by itself, the daemon kills the namespace's other processes one by one and
 spares the snapshots. It knows them by name, which a guest could imitate, but a guest also controls a real
-snapshot's code. Not covered: if the failed clone is restarted and the outer fork then finishes, pages that
-the snapshot itself never fetched have no source.
+snapshot's code. If the failed clone is restarted and the outer fork then finishes, pages that
+the snapshot itself never fetched would have no source. So its host fetches the whole image before it records the
+failure, which delays the restart by that transfer.
 
 **Test.** `test_nested_clone_outlives_the_clone_that_forked_it`. It was not run without the fix. The scripts
 fail there.
+`test_nested_clone_outlives_the_outer_fork` failed without that fetch.

@@ -64,7 +64,8 @@ class Generation : public PageSource {
   // ImageLayout.standby_excluded_runs, only the ranges of CopyPagesToFile count.
   virtual bool IsComplete() const = 0;
 
-  // See Session::IsHelpingColdHost.
+  // See the methods of Session.
+  virtual bool HasServerReportedMiss() const { return false; }
   virtual bool IsHelpingColdHost() const = 0;
 
   // Returns what a new process maps. The generation must stay open until that process has ended.

@@ -57,7 +57,11 @@ void Peer::UpdateGroup(PeerGroup group) {
 void Peer::HandleDatagram(const InboundDatagram& datagram) {
   context_.counters.received_bytes += datagram.bytes.size();
   if (datagram.header.kind != DatagramKind::kControl) {
-    if (receiver_) {
+    const Endpoint destination =
+        datagram.is_multicast ? kMulticastDestination : context_.GetEndpoint();
+    if (!context_.hop_authenticator.VerifyTag(destination, datagram.bytes)) {
+      ++context_.counters.forged_datagrams;
+    } else if (receiver_) {
       receiver_->HandleStreamDatagram(datagram);
     } else {
       ++context_.counters.foreign_datagrams;
@@ -147,7 +151,10 @@ UnicastSender* Peer::GetUnicastSender(Endpoint receiver, size_t max_datagram_byt
     return nullptr;
   }
   std::unique_ptr<UnicastSender>& sender = unicast_senders_[receiver];
-  if (!sender) sender = std::make_unique<UnicastSender>(context_, receiver, max_datagram_bytes);
+  if (!sender ||
+      sender->GetStream().GetMaxDatagramBytes() > context_.GetDatagramBytes(max_datagram_bytes)) {
+    sender = std::make_unique<UnicastSender>(context_, receiver, max_datagram_bytes);
+  }
   return sender.get();
 }
 

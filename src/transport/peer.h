@@ -45,6 +45,7 @@ class Peer {
 
   bool IsComplete() const { return !receiver_ || receiver_->GetPageTracker().IsComplete(); }
   bool HasReachedServer() const { return receiver_ && receiver_->HasReachedServer(); }
+  bool HasServerReportedMiss() const { return receiver_ && receiver_->HasServerReportedMiss(); }
   bool IsHelpingColdHost() const { return context_.now < warm_copy_deadline_; }
   bool IsServing() const { return server_.has_value(); }
   const TransportCounters& GetCounters() const { return context_.counters; }

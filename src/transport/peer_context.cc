@@ -66,7 +66,10 @@ void PeerContext::SendDatagrams(Endpoint destination, std::span<const SealedData
                                 const HopHeader& hop) {
   while (!datagrams.empty()) {
     const auto batch = datagrams.first(CountBatch(datagrams));
-    for (const SealedDatagram& datagram : batch) WriteHopHeader(hop, datagram);
+    for (const SealedDatagram& datagram : batch) {
+      WriteHopHeader(hop, datagram);
+      hop_authenticator.WriteTag(destination, datagram);
+    }
     const size_t batch_bytes = GetTotalBytes(batch);
     counters.sent_bytes += batch_bytes;
     io.SendBatch(destination, {batch[0].data(), batch_bytes}, batch[0].size());
@@ -75,7 +78,7 @@ void PeerContext::SendDatagrams(Endpoint destination, std::span<const SealedData
 }
 
 size_t PeerContext::GetMaxDatagramBytes() const {
-  return std::min<size_t>(options.mtu - kIpAndUdpHeaderBytes, kMaxBatchBytes);
+  return std::min<size_t>(path_mtu - kIpAndUdpHeaderBytes, kMaxBatchBytes);
 }
 
 size_t PeerContext::GetDatagramBytes(size_t peer_max_bytes) const {

@@ -79,6 +79,10 @@ class PeerContext {
   TransportCounters counters;
   std::minstd_rand random;
 
+  const HopAuthenticator hop_authenticator{config.secret};
+  // Below `options.mtu` once the path to this host has proved to drop larger packets.
+  uint32_t path_mtu = options.mtu;
+
   const PageSet data_pages;
   // Passed to the sink and not forgotten. Empty on the host with the snapshot.
   PageSet present_pages;

@@ -141,16 +141,14 @@ class UdpSession final : public Session, private PeerIo {
     PostEvent([group = std::move(group)](Peer& peer) { peer.UpdateGroup(group); });
   }
 
-  bool IsComplete() const override {
-    bool is_complete = false;
-    GetLoop().RunAndWait([&] { is_complete = peer_.IsComplete(); });
-    return is_complete;
-  }
+  bool IsComplete() const override { return QueryPeer(&Peer::IsComplete); }
+  bool HasServerReportedMiss() const override { return QueryPeer(&Peer::HasServerReportedMiss); }
+  bool IsHelpingColdHost() const override { return QueryPeer(&Peer::IsHelpingColdHost); }
 
-  bool IsHelpingColdHost() const override {
-    bool is_helping = false;
-    GetLoop().RunAndWait([&] { is_helping = peer_.IsHelpingColdHost(); });
-    return is_helping;
+  bool QueryPeer(bool (Peer::*predicate)() const) const {
+    bool result = false;
+    GetLoop().RunAndWait([&] { result = (peer_.*predicate)(); });
+    return result;
   }
 
   bool WaitForServer(Duration timeout) const override {

@@ -80,6 +80,9 @@ class Session {
   // Whether the host has every data page outside ImageShape::standby_excluded_ranges.
   virtual bool IsComplete() const = 0;
 
+  // Whether the first server has answered a fault with the report that it cannot read the page.
+  virtual bool HasServerReportedMiss() const = 0;
+
   // Whether a cold host is copying the image from this one, and would need the server otherwise.
   virtual bool IsHelpingColdHost() const = 0;
 

@@ -183,16 +183,20 @@ TEST_F(TransportTest, CountsAndDropsInvalidDatagrams) {
   Bytes foreign = replayed;
   DatagramCipher(GenerateRandom<GenerationSecret>(), DatagramKind::kControl, {})
       .SealDatagram(0, foreign);
+  Bytes rerouted = replayed;
+  DatagramCipher(GetConfig(1).secret, DatagramKind::kGroupStream, {}).SealDatagram(0, rerouted);
+  HopAuthenticator(GetConfig(1).secret).WriteTag(hosts_[1].transport->GetEndpoint(), rerouted);
+  WriteHopHeader({.route = Route::kForward}, rerouted);
   Bytes truncated(replayed.begin(), replayed.begin() + kDatagramHeaderBytes);
 
   Transport& transport = *hosts_[1].transport;
-  for (const Bytes* datagram : {&replayed, &forged, &foreign, &truncated}) {
+  for (const Bytes* datagram : {&replayed, &forged, &foreign, &rerouted, &truncated}) {
     socket.SendBatch(transport.GetEndpoint(), *datagram, datagram->size());
   }
   ASSERT_TRUE(WaitUntil([&] { return transport.GetCounters().malformed_datagrams == 1; }));
   const TransportCounters counters = transport.GetCounters();
   EXPECT_EQ(counters.replayed_datagrams, 1);
-  EXPECT_EQ(counters.forged_datagrams, 1);
+  EXPECT_EQ(counters.forged_datagrams, 2);
   EXPECT_EQ(counters.foreign_datagrams, 1);
   EXPECT_TRUE(ReadsImage(1));
 }

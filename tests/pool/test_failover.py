@@ -312,16 +312,36 @@ def test_fork_whose_creating_write_is_lost_gets_an_aborted_record(create_pool):
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")
 
 
-def test_clone_whose_host_receives_no_pages_restarts_if_a_standby_has_them(create_pool, tmp_path):
-    pool = create_pool(4, settings={"source_timeout_seconds": 5})
-    fork = ScriptedFork(pool, 1, image_mib=64)
-    wait_for_standby(fork)
+def check_restart_after_blocking_pages(fork, tmp_path):
+    pool = fork.pool
     pool.add_input_rules(fork.get_member(1)["host"], "meta l4proto udp drop")
     verify_in_all_clones(fork, pool.directory)
     fork.wait_for_attempt(1, 2)
     verify_in_all_clones(fork, pool.directory)
     assert fork.join_clones() == 1
     assert read_results(fork, tmp_path) == {1: "intact"}
+
+
+def test_clone_whose_host_receives_no_pages_restarts_if_a_standby_has_them(create_pool, tmp_path):
+    pool = create_pool(4, settings={"source_timeout_seconds": 5})
+    fork = ScriptedFork(pool, 1, image_mib=64)
+    wait_for_standby(fork)
+    check_restart_after_blocking_pages(fork, tmp_path)
+
+
+def test_clone_whose_host_receives_no_pages_restarts_without_a_standby(create_pool, tmp_path):
+    pool = create_pool(3, settings={"source_timeout_seconds": 5, "standby": False})
+    check_restart_after_blocking_pages(ScriptedFork(pool, 1, image_mib=64), tmp_path)
+
+
+def test_clones_finish_behind_a_path_that_drops_large_packets(create_pool, tmp_path):
+    pool = create_pool(3, mtu=9000)
+    # A local link keeps batches of datagrams together, so the rule matches frames of one fragment.
+    pool.add_input_rules("host1", "udp length > 1480 @th,144,8 != 0 @th,328,8 1 drop")
+    fork = ScriptedFork(pool, 2, max_attempts=1, image_mib=16)
+    verify_in_all_clones(fork, pool.directory)
+    assert fork.join_clones() == 2
+    assert read_results(fork, tmp_path) == {1: "intact", 2: "intact"}
 
 
 def test_clone_that_cannot_reach_its_task_queue_restarts_elsewhere(create_pool, tmp_path):

@@ -20,13 +20,13 @@ constexpr double kMaxLostTime = 2;
 // Without a degraded link, a clone takes at most this multiple of the wire time, plus kStartTime.
 constexpr double kMaxWireTimeFactor = 1.5;
 constexpr double kStartTime = 1;
-// After all links have been restored, a clone takes at most this multiple, plus kRecoveryTime. Each
-// degraded link adds one wire time, since the server may be the only source for all those hosts.
-constexpr double kMaxRecoveryFactor = 2;
+// After all links have been restored, a clone takes at most this multiple, plus kRecoveryTime.
+constexpr double kMaxRecoveryFactor = 3;
 constexpr double kRecoveryTime = 10;
-// In images, for each transfer. The server has one transfer to the group, and all hosts together
-// one to each member. Both have another for each degraded link, which may have lost the first.
-constexpr double kMaxCopiesPerTransfer = 2;
+// In images: what the server sends for the group and for each degraded link, and what all hosts
+// together send for each member.
+constexpr double kMaxServerCopies = 2;
+constexpr double kMaxCopiesPerMember = 2;
 
 size_t CountMembers(const Scenario& scenario) {
   return scenario.clone_count + (scenario.has_standby ? 1 : 0);
@@ -36,9 +36,10 @@ class ScenarioGenerator {
  public:
   explicit ScenarioGenerator(uint64_t seed) : random_(seed) { scenario_.simulation.seed = seed; }
 
-  Scenario DrawScenario() && {
+  Scenario DrawScenario(std::optional<size_t> clone_count) && {
     DrawNetwork();
     DrawFork();
+    scenario_.clone_count = clone_count.value_or(scenario_.clone_count);
     std::vector<size_t> hosts(CountMembers(scenario_));
     std::iota(hosts.begin(), hosts.end(), 0);
     std::ranges::shuffle(hosts, random_);
@@ -128,7 +129,9 @@ class ScenarioGenerator {
 
 }  // namespace
 
-Scenario DrawLivenessScenario(uint64_t seed) { return ScenarioGenerator(seed).DrawScenario(); }
+Scenario DrawLivenessScenario(uint64_t seed, std::optional<size_t> clone_count) {
+  return ScenarioGenerator(seed).DrawScenario(clone_count);
+}
 
 std::string DescribeScenario(const Scenario& scenario) {
   const SimulationConfig& simulation = scenario.simulation;
@@ -152,8 +155,7 @@ std::vector<BoundedFigure> MeasureLiveness(Scenario scenario) {
   const double wire_time = scenario.GetWireTime();
   const double max_finish_time =
       kMaxWireTimeFactor * wire_time + kStartTime + kMaxLostTime * degraded_count;
-  const double max_recovery_time =
-      (kMaxRecoveryFactor + degraded_count) * wire_time + kRecoveryTime;
+  const double max_recovery_time = kMaxRecoveryFactor * wire_time + kRecoveryTime;
   // Longer than the bounds, so that a violation shows its size.
   scenario.link_reset_timeout = FromSeconds(2 * max_finish_time);
   scenario.timeout = FromSeconds(2 * (max_finish_time + max_recovery_time));
@@ -161,9 +163,8 @@ std::vector<BoundedFigure> MeasureLiveness(Scenario scenario) {
 
   std::vector<BoundedFigure> results = {
       {"recovery_time", figures.disturbed_finish_time - figures.link_reset_time, max_recovery_time},
-      {"server_copies", figures.server_sent_copies, kMaxCopiesPerTransfer * (1 + degraded_count)},
-      {"total_copies", figures.total_sent_copies,
-       kMaxCopiesPerTransfer * (member_count + degraded_count)}};
+      {"server_copies", figures.server_sent_copies, kMaxServerCopies * (1 + degraded_count)},
+      {"total_copies", figures.total_sent_copies, kMaxCopiesPerMember * member_count}};
   // The stream follows a degraded majority, so the others need only finish once it has recovered.
   if (2 * degraded_count > member_count) {
     results[0].value = std::max(results[0].value, figures.finish_time - figures.link_reset_time);

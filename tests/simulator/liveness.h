@@ -19,7 +19,8 @@ struct BoundedFigure {
   double bound = 0;
 };
 
-Scenario DrawLivenessScenario(uint64_t seed);
+// Without `clone_count`, the scenario has 2 to 12 clones.
+Scenario DrawLivenessScenario(uint64_t seed, std::optional<size_t> clone_count = std::nullopt);
 std::string DescribeScenario(const Scenario& scenario);
 // Runs `scenario`. If it has a single link change, also runs it without that change.
 std::vector<BoundedFigure> MeasureLiveness(Scenario scenario);

@@ -169,6 +169,7 @@ void Network::DeliverBatch(size_t destination, const std::shared_ptr<const Batch
                                   bytes.first(std::min(bytes.size(), batch->datagram_size))};
     bytes = bytes.subspan(datagram.bytes.size());
     if (batch->lost_datagrams[index++] || DrawLoss(port)) continue;
+    if (datagram.bytes.size() + kIpAndUdpHeaderBytes > port.link.path_mtu) continue;
     datagrams.insert(datagrams.end(), DrawBool(port.link.duplicate_fraction) ? 2 : 1, datagram);
   }
   port.interface_counters.received_bytes += batch->GetWireBytes();

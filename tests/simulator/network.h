@@ -34,6 +34,8 @@ struct LinkConfig {
   // Whether a batch that waits in the downlink's queue still counts as the sender's send queue. On
   // a Linux bridge that holds for unicast, and for multicast at one of the ports.
   bool is_queue_charged_to_sender = false;
+  // Larger IP packets are dropped before this receiver, whatever MTU it reports.
+  size_t path_mtu = SIZE_MAX;
   // The following apply independently at each receiver.
   double loss_fraction = 0;
   double mean_loss_burst_length = 1;

@@ -58,6 +58,16 @@ TEST(OverloadTest, LaterFaultsDoNotOvertakeAnEarlierOne) {
   EXPECT_EQ(clone.GetPages().ListPages({0, 1000}, 1000).size(), 1000U);
 }
 
+TEST(OverloadTest, FaultRepliesAloneLowerTheRateOnASaturatedLink) {
+  Scenario scenario{.clone_count = 16, .image_mib = 8, .timeout = 17s};
+  scenario.simulation.link.bytes_per_second = 1e6;
+  scenario.simulation.options.mtu = 1500;
+  scenario.simulation.options.is_prefetch_enabled = false;
+  const Figures figures = RunScenario(scenario);
+  EXPECT_TRUE(figures.is_finished);
+  EXPECT_LE(figures.server_sent_copies, 2);
+}
+
 TEST(OverloadTest, CatchUpDoesNotOverflowTheLinkOfAHostThatHasRejoined) {
   Scenario scenario{.clone_count = 6, .image_mib = 192, .workload = Workload::kSequential};
   scenario.simulation.link = {.bytes_per_second = 25e6, .queue_limit = 200ms, .delay = 1500us};
@@ -77,6 +87,21 @@ TEST(OverloadTest, RateLimitOnMulticastSelectsTheRelay) {
     EXPECT_TRUE(figures.is_finished) << "link_fraction=" << link_fraction;
     EXPECT_LE(figures.server_sent_copies, 2) << "link_fraction=" << link_fraction;
   }
+}
+
+// The parameters are whether multicast works, and the MTU of the path to each host.
+class MtuBlackHoleTest : public testing::TestWithParam<std::tuple<bool, size_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(FanOutAndMtu, MtuBlackHoleTest,
+                         testing::Combine(testing::Bool(), testing::Values(1400, 1500, 6000)));
+
+TEST_P(MtuBlackHoleTest, ClonesFinishWithSmallerDatagrams) {
+  Scenario scenario{.clone_count = 6, .image_mib = 32, .has_standby = true, .timeout = 15s};
+  scenario.simulation.options.mtu = 9000;
+  std::tie(scenario.simulation.has_multicast, scenario.simulation.link.path_mtu) = GetParam();
+  const Figures figures = RunScenario(scenario);
+  EXPECT_TRUE(figures.is_finished);
+  EXPECT_LE(figures.server_sent_copies, 4);
 }
 
 class SuccessiveDipTest : public testing::TestWithParam<bool> {};

@@ -140,7 +140,8 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit() {
   GetMember()->CancelCommit();
   if (outcome.is_source_timeout) {
     outcome.is_retriable =
-        HasResponsiveStandby(context_, GetMember()->GetView().GetState()->record);
+        HasResponsiveStandby(context_, GetMember()->GetView().GetState()->record,
+                             /*includes_parent=*/!image_->generation->HasServerReportedMiss());
   }
   const MemberIdentity& identity = GetMember()->GetIdentity();
   spdlog::log(outcome.failure_reason.empty() ? spdlog::level::debug : spdlog::level::warn,
@@ -163,9 +164,25 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
     const absl::MutexLock lock(&mutex_);
     if (!IsNamespaceHeld()) return;
   }
+  // Once another attempt has replaced this one, the fork can end and its memory servers leave,
+  // while the snapshot of a nested fork still faults on its pages.
+  if (!outcome.failure_reason.empty()) FetchMemory();
   RecordOutcome(outcome, /*has_exited=*/false);
   const absl::MutexLock lock(&mutex_);
   while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
+}
+
+void CloneAttempt::FetchMemory() {
+  constexpr uint64_t kBatchPageCount = 2048;
+  std::vector<std::byte> buffer;
+  for (const proto::MemoryExtent& extent : GetDescriptor().layout().memory_extents()) {
+    for (uint64_t offset = 0; offset < extent.page_count(); offset += kBatchPageCount) {
+      buffer.resize(std::min(kBatchPageCount, extent.page_count() - offset) * kPageSize);
+      if (!image_->generation->ReadPages(extent.first_page() + offset, buffer).ok()) return;
+      const absl::MutexLock lock(&mutex_);
+      if (!IsNamespaceHeld()) return;
+    }
+  }
 }
 
 ProcessUsage CloneAttempt::MeasureProcesses() {

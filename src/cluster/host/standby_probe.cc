@@ -5,11 +5,13 @@
 
 namespace flockfork {
 
-bool HasResponsiveStandby(const ClusterContext& context, const proto::ForkRecord& record) {
+bool HasResponsiveStandby(const ClusterContext& context, const proto::ForkRecord& record,
+                          bool includes_parent) {
   ControlClient client(context.channels, record.fork_id(), record.epoch());
   bool has_answer = false;
   for (const proto::HostReference& server : record.memory_servers()) {
-    if (!HasCompleteCopy(record, server) || IsSameHost(server, record.parent_host()) ||
+    if (!HasCompleteCopy(record, server) ||
+        (!includes_parent && IsSameHost(server, record.parent_host())) ||
         IsSameHost(server, context.this_host)) {
       continue;
     }

@@ -5,7 +5,9 @@
 namespace flockfork {
 
 // Returns whether a complete standby on another host answers a call. Blocks for at most 2 s. The
-// parent's host does not count, because it also answers after its snapshot has exited.
-bool HasResponsiveStandby(const ClusterContext& context, const proto::ForkRecord& record);
+// parent's host, which also answers after its snapshot has exited, counts only if
+// `includes_parent`.
+bool HasResponsiveStandby(const ClusterContext& context, const proto::ForkRecord& record,
+                          bool includes_parent);
 
 }  // namespace flockfork

@@ -34,6 +34,7 @@ class ReceivingGeneration final : public Generation,
   bool IsComplete() const override {
     return image_->IsStandby() && session_->IsComplete() && image_->IsFileCopyComplete();
   }
+  bool HasServerReportedMiss() const override { return session_->HasServerReportedMiss(); }
   bool IsHelpingColdHost() const override { return session_->IsHelpingColdHost(); }
   ImageMapping DescribeImageMapping() const override {
     return image_->GetHostImage().DescribeMapping();

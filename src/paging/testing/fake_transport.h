@@ -44,6 +44,7 @@ class FakeSession final : public Session {
   void AddReadablePages(PageRange /*range*/) override {}
   void UpdateGroup(PeerGroup /*group*/) override { on_group_update_(); }
   bool IsComplete() const override;
+  bool HasServerReportedMiss() const override { return false; }
   bool IsHelpingColdHost() const override { return false; }
   bool WaitForServer(Duration /*timeout*/) const override { return true; }
   TransportCounters GetCounters() const override { return {}; }

@@ -55,6 +55,7 @@ constexpr uint64_t kRepairBytesPerReceivedByte = 2;
 constexpr Duration kMaxLagDuration = 100ms;
 // A shorter queue, such as a burst from one relay, does not show the majority's capacity.
 constexpr uint32_t kMinMajorityQueueIntervalCount = 3;
+constexpr Duration kRepairLoadInterval = 500ms;
 constexpr uint64_t kRateSampleBytes = 128 << 10;
 
 bool IsLessCongested(const RateSample& left, const RateSample& right) {
@@ -332,6 +333,31 @@ void FlowController::AssessMembers(bool has_waiting_frames, TimePoint now) {
   }
 }
 
+void FlowController::CheckRepairLoad(TimePoint now) {
+  if (members_.empty() || now - load_start_time_ < kRepairLoadInterval) return;
+  const Duration duration = now - std::exchange(load_start_time_, now);
+  const uint64_t end_bytes = log_.GetEndOffset().wire_bytes;
+  const uint64_t frame_bytes = end_bytes - std::exchange(load_start_bytes_, end_bytes);
+  std::vector<uint64_t> arrived_bytes;
+  arrived_bytes.reserve(members_.size());
+  for (auto& [endpoint, member] : members_) {
+    arrived_bytes.push_back(member.reported_bytes -
+                            std::min(member.reported_bytes, std::exchange(member.load_start_bytes,
+                                                                          member.reported_bytes)));
+  }
+  // Random loss causes repairs too, but no queue.
+  const Duration queue_delay =
+      FindMedian(members_, [](const auto& entry) { return entry.second.queue_delay; });
+  if (std::exchange(load_repair_bytes_, 0) > std::max(frame_bytes, kRateSampleBytes) &&
+      queue_delay > 2 * rate_controller_.GetDelayTarget()) {
+    const double rate =
+        static_cast<double>(FindMedian(arrived_bytes, [](uint64_t bytes) { return bytes; })) /
+        ToSeconds(duration);
+    rate_controller_.LimitCapacity(rate);
+    majority_rate_ = std::min(majority_rate_, GetRate());
+  }
+}
+
 Duration FlowController::ComputeWindowDelay(const MemberProgress& member, Duration elapsed_time,
                                             uint64_t sent_bytes) const {
   const double rate = GetUnhinderedRate();
@@ -385,6 +411,7 @@ void FlowController::RecordRepair(Endpoint requester, std::optional<Endpoint> re
                                   size_t size_bytes) {
   const auto entry = members_.find(requester);
   if (entry == members_.end()) return;
+  load_repair_bytes_ += size_bytes;
   entry->second.outstanding_repair_bytes += size_bytes;
   const auto relay_entry = members_.find(relay.value_or(requester));
   if (relay_entry == members_.end()) return;

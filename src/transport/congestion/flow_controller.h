@@ -53,6 +53,10 @@ class FlowController {
   // since the last call. That needs no feedback from the member, and no control interval.
   void AssessMembers(bool has_waiting_frames, TimePoint now);
 
+  // Control intervals need bulk data. This lowers the rate if fault replies and their repairs alone
+  // overflow the members' queues.
+  void CheckRepairLoad(TimePoint now);
+
   // Members that hold the others back, because they are too slow or do not answer. One that is
   // merely late stays, since removing it would add a transfer to hosts that may be overloaded.
   std::vector<Endpoint> FindFailedMembers(TimePoint now) const;
@@ -117,6 +121,10 @@ class FlowController {
   MemberMap members_;
   bool has_had_several_members_ = false;
   DelayBudgets delay_budgets_;
+  // The period that CheckRepairLoad assesses next.
+  TimePoint load_start_time_;
+  uint64_t load_start_bytes_ = 0;
+  uint64_t load_repair_bytes_ = 0;
   // As of the last AssessMembers.
   TimePoint assessment_time_;
   uint64_t assessed_bytes_ = 0;

@@ -63,6 +63,7 @@ struct MemberProgress {
   // The retransmissions that it has caused, and the part of them that has been assessed.
   uint64_t repair_bytes = 0;
   uint64_t charged_repair_bytes = 0;
+  uint64_t load_start_bytes = 0;  // `reported_bytes` at the last FlowController::CheckRepairLoad.
   // Retransmitted at its request, and not yet made up for by its feedback.
   uint64_t outstanding_repair_bytes = 0;
   // What the others have lost to its lower rate since the budgets were last charged.

@@ -180,6 +180,13 @@ void RateController::RaiseRate(double min_rate) {
   rate_ = std::max(rate_, min_rate);
 }
 
+void RateController::LimitCapacity(double delivered_rate) {
+  link_capacity_ = capacity_ = std::max(kMinRate, std::min(capacity_, delivered_rate));
+  rate_ = std::min(rate_, capacity_);
+  is_starting_ = false;
+  has_found_limit_ = true;
+}
+
 Duration RateController::GetDelayTarget() const {
   const double scale = std::clamp(std::sqrt(kReferenceRate / rate_), 0.5, 6.0);
   // A long path has more jitter, which must not pass for a queue.

@@ -49,6 +49,8 @@ class RateController {
   // shared link.
   void SetBackground(bool is_background) { is_background_ = is_background; }
   void RaiseRate(double min_rate);
+  // Sets the capacity to what an overloaded link has delivered, if that is lower.
+  void LimitCapacity(double delivered_rate);
   // The start raises the rate exponentially until a queue appears. Aborting it undoes the growth
   // since then.
   void RepeatStart() { is_starting_ = true; }

@@ -54,6 +54,8 @@ void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& messa
   if (message.has_announcement()) {
     HandleAnnouncement(sender, message.announcement(), arrival_time);
   } else if (message.has_fault_miss()) {
+    const std::vector<Endpoint>& servers = context_.config.group.servers;
+    has_server_reported_miss_ |= !servers.empty() && sender == servers.front();
     fault_tracker_.HandleMiss(message.fault_miss());
   } else if (message.has_pull_reply()) {
     bulk_fetcher_.HandleReply(message.pull_reply());
@@ -84,6 +86,7 @@ void Receiver::HandleMessage(Endpoint sender, const proto::ControlMessage& messa
 void Receiver::HandleAnnouncement(Endpoint server, const proto::Announcement& announcement,
                                   TimePoint arrival_time) {
   if (!ShouldFollow(server)) return;
+  black_hole_detector_.HandleAnnouncement();
   const SenderId stream_id = DecodeSenderId(announcement.stream_id());
   if (!group_client_ || group_client_->GetStreamId() != stream_id) {
     if (group_client_ && group_client_->GetServer() != server) SendLeaveNotice();
@@ -105,6 +108,7 @@ bool Receiver::ShouldFollow(Endpoint server) const {
 }
 
 void Receiver::HandleStreamDatagram(const InboundDatagram& datagram) {
+  black_hole_detector_.HandleStreamDatagram(datagram.bytes.size(), datagram.header.hop.IsRepair());
   if (datagram.header.kind == DatagramKind::kUnicastStream) {
     HandleUnicastDatagram(datagram);
   } else if (!group_client_ || group_client_->GetStreamId() != datagram.header.sender_id) {

@@ -7,6 +7,7 @@
 #include "transport/receiver/bulk_fetcher.h"
 #include "transport/receiver/fault_tracker.h"
 #include "transport/receiver/group_client.h"
+#include "transport/receiver/mtu_black_hole_detector.h"
 #include "transport/receiver/page_tracker.h"
 
 namespace flockfork {
@@ -31,6 +32,7 @@ class Receiver {
   bool HasReachedServer() const {
     return group_client_ && (group_client_->GetStream() != nullptr || group_client_->IsRemoved());
   }
+  bool HasServerReportedMiss() const { return has_server_reported_miss_; }
   bool NeedsUplink(Wakeup& wakeup) const {
     return group_client_ && group_client_->NeedsUplink(wakeup);
   }
@@ -66,12 +68,14 @@ class Receiver {
   PageTracker page_tracker_;
   FaultTracker fault_tracker_;
   BulkFetcher bulk_fetcher_;
+  MtuBlackHoleDetector black_hole_detector_{context_};
   std::optional<GroupClient> group_client_;
   std::map<SenderId, UnicastStream> unicast_streams_;
 
   std::vector<Endpoint> siblings_;
   bool is_standby_ = false;
   bool is_serving_ = false;
+  bool has_server_reported_miss_ = false;
   bool is_multicast_member_ = false;
   bool has_multicast_probe_ = false;  // From before the first announcement.
   bool is_catch_up_reported_ = false;

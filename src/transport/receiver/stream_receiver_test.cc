@@ -64,7 +64,8 @@ TEST_F(StreamReceiverTest, CorruptedDatagramsLeaveNoTraceInTheFrame) {
   for (const size_t index : {3, 0, 4, 1, 2}) {
     // Every fragment is corrupted in every authenticated byte, before and after its arrival.
     for (const SealedDatagram original : datagrams) {
-      for (size_t offset = kDatagramHeaderBytes - 4; offset < original.size(); ++offset) {
+      for (size_t offset = kDatagramHeaderBytes - 4; offset < original.size() - kHopTagBytes;
+           ++offset) {
         Bytes corrupted(original.begin(), original.end());
         corrupted[offset] ^= std::byte{1};
         ASSERT_FALSE(DeliverDatagram(corrupted).is_authentic) << "offset=" << offset;

@@ -51,6 +51,8 @@ void GroupMembership::HandleStatus(Endpoint endpoint, const proto::ReceiverStatu
   if (!hosts_.contains(endpoint) && hosts_.size() >= kMaxGroupSize) return;
   HostState& host = hosts_[endpoint];
   const bool needs_helpers = status.is_catching_up() && !host.status.is_catching_up();
+  // The logged datagrams cannot reach a member that has lowered its MTU, so it joins again.
+  if (status.max_datagram_bytes() < host.status.max_datagram_bytes()) RemoveMember(endpoint);
   host.status = status;
   host.status_time = context_.now;
   host.path.HandleStatus(status, context_.now);

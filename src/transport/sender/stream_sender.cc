@@ -50,6 +50,7 @@ void StreamSender::RunDueActions(Wakeup& wakeup) {
   if (IsBusy() && wakeup.IsDue(interval_.start_time + flow_controller_.GetControlInterval())) {
     EndControlInterval();
   }
+  flow_controller_.CheckRepairLoad(context_.now);
   ProbeLaggingMembers(wakeup);
 }
 

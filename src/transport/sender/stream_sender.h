@@ -45,6 +45,7 @@ class StreamSender {
   void TrimLog();
 
   void SetMaxDatagramBytes(size_t size_bytes) { max_datagram_bytes_ = size_bytes; }
+  size_t GetMaxDatagramBytes() const { return max_datagram_bytes_; }
   void SetRelayed(bool is_relayed) { is_relayed_ = is_relayed; }
   // A paused stream sends only urgent frames.
   void SetPaused(bool is_paused) { is_paused_ = is_paused; }

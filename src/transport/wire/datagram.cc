@@ -2,6 +2,7 @@
 
 #include <openssl/core_names.h>
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/kdf.h>
 #include <openssl/params.h>
 #include <openssl/sha.h>
@@ -41,6 +42,7 @@ constexpr Field kGenerationTag{11, 5};
 constexpr Field kSenderId{16, 12};
 constexpr Field kSequence{28, 4};
 constexpr size_t kAuthenticatedOffset = kKind.offset;
+constexpr size_t kTrailerBytes = kAuthenticationTagBytes + kHopTagBytes;
 
 static_assert(alignof(gcm_key_data) == 64);
 
@@ -53,10 +55,9 @@ IMB_MGR* GetGcmManager() {
 }
 
 std::array<uint8_t, 32> DeriveKey(GenerationSecret secret, DatagramKind kind,
-                                  const SenderId& sender_id) {
-  constexpr std::string_view kLabel = "flockfork datagram";
+                                  const SenderId& sender_id, std::string_view label) {
   Bytes info;
-  AppendBytes(info, std::as_bytes(std::span(kLabel)));
+  AppendBytes(info, std::as_bytes(std::span(label)));
   AppendLittleEndian(info, kProtocolVersion, 1);
   AppendLittleEndian(info, static_cast<uint8_t>(kind), 1);
   AppendBytes(info, sender_id);
@@ -96,8 +97,7 @@ void RunGcm(aes_gcm_enc_dec_t function, const gcm_key_data& key,
   std::array<std::byte, 12> nonce{};
   std::ranges::copy(kSequence.GetBytes(datagram), nonce.begin());
   const auto associated_data =
-      datagram.first(datagram.size() - kAuthenticationTagBytes - input.size())
-          .subspan(kAuthenticatedOffset);
+      datagram.first(datagram.size() - kTrailerBytes - input.size()).subspan(kAuthenticatedOffset);
   PrefetchBytes(input, output);
   gcm_context_data context;
   function(&key, &context, reinterpret_cast<uint8_t*>(output),
@@ -149,7 +149,8 @@ DatagramCipher::DatagramCipher(const GenerationSecret& secret, DatagramKind kind
       generation_tag_(ComputeGenerationTag(secret)),
       sender_id_(sender_id),
       key_(std::make_shared<gcm_key_data>()) {
-  IMB_AES256_GCM_PRE(GetGcmManager(), DeriveKey(secret, kind, sender_id).data(), key_.get());
+  IMB_AES256_GCM_PRE(GetGcmManager(),
+                     DeriveKey(secret, kind, sender_id, "flockfork datagram").data(), key_.get());
 }
 
 void DatagramCipher::SealDatagram(Sequence sequence, std::span<const std::byte> plaintext,
@@ -161,8 +162,8 @@ void DatagramCipher::SealDatagram(Sequence sequence, std::span<const std::byte> 
   std::ranges::copy(sender_id_, kSenderId.GetBytes(datagram).begin());
   kSequence.WriteValue(datagram, sequence);
   RunGcm(GetGcmManager()->gcm256_enc, *key_, datagram, plaintext,
-         GetPayload(datagram).last(plaintext.size()).data(),
-         datagram.last(kAuthenticationTagBytes).data());
+         GetPayload(datagram).last(plaintext.size()).data(), datagram.last(kTrailerBytes).data());
+  WriteLittleEndian(datagram.last(kHopTagBytes), 0);
 }
 
 bool DatagramCipher::OpenDatagram(std::span<const std::byte> datagram,
@@ -170,8 +171,42 @@ bool DatagramCipher::OpenDatagram(std::span<const std::byte> datagram,
   std::array<std::byte, kAuthenticationTagBytes> expected_tag{};
   RunGcm(GetGcmManager()->gcm256_dec, *key_, datagram, GetPayload(datagram).last(plaintext.size()),
          plaintext.data(), expected_tag.data());
-  return CRYPTO_memcmp(expected_tag.data(), datagram.last(kAuthenticationTagBytes).data(),
+  return CRYPTO_memcmp(expected_tag.data(), datagram.last(kTrailerBytes).data(),
                        kAuthenticationTagBytes) == 0;
+}
+
+HopAuthenticator::HopAuthenticator(const GenerationSecret& secret) {
+  constexpr size_t kKeyBytes = 16;
+  static EVP_MAC* const kSipHash = EVP_MAC_fetch(nullptr, "SIPHASH", nullptr);
+  FF_CHECK(kSipHash != nullptr);
+  context_.reset(EVP_MAC_CTX_new(kSipHash), EVP_MAC_CTX_free);
+  const auto key = DeriveKey(secret, DatagramKind::kControl, {}, "flockfork hop");
+  FF_CHECK(EVP_MAC_init(context_.get(), key.data(), kKeyBytes, nullptr) == 1);
+}
+
+uint64_t HopAuthenticator::ComputeTag(Endpoint destination,
+                                      std::span<const std::byte> datagram) const {
+  constexpr Field kAddress{kDatagramHeaderBytes, 4};
+  constexpr Field kPort{kDatagramHeaderBytes + 4, 2};
+  std::array<std::byte, kPort.offset + kPort.size> input{};
+  std::ranges::copy(datagram.first(kDatagramHeaderBytes), input.begin());
+  kAddress.WriteValue(input, destination.ipv4_address);
+  kPort.WriteValue(input, destination.port);
+  std::array<uint8_t, 16> tag{};
+  size_t tag_bytes = 0;
+  FF_CHECK(EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1 &&
+           EVP_MAC_update(context_.get(), reinterpret_cast<uint8_t*>(input.data()), input.size()) ==
+               1 &&
+           EVP_MAC_final(context_.get(), tag.data(), &tag_bytes, tag.size()) == 1);
+  return ReadLittleEndian(std::as_bytes(std::span(tag)).first(kHopTagBytes));
+}
+
+void HopAuthenticator::WriteTag(Endpoint destination, std::span<std::byte> datagram) const {
+  WriteLittleEndian(datagram.last(kHopTagBytes), ComputeTag(destination, datagram));
+}
+
+bool HopAuthenticator::VerifyTag(Endpoint destination, std::span<const std::byte> datagram) const {
+  return ReadLittleEndian(datagram.last(kHopTagBytes)) == ComputeTag(destination, datagram);
 }
 
 }  // namespace flockfork

@@ -1,6 +1,8 @@
 // The format of a datagram, and its encryption. docs/protocol.md has the field layout.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -18,8 +20,10 @@ namespace flockfork {
 
 inline constexpr uint8_t kProtocolVersion = 3;
 inline constexpr size_t kDatagramHeaderBytes = 32;
-inline constexpr size_t kAuthenticationTagBytes = 16;
-inline constexpr size_t kDatagramOverheadBytes = kDatagramHeaderBytes + kAuthenticationTagBytes;
+inline constexpr size_t kAuthenticationTagBytes = 12;
+inline constexpr size_t kHopTagBytes = 4;
+inline constexpr size_t kDatagramOverheadBytes =
+    kDatagramHeaderBytes + kAuthenticationTagBytes + kHopTagBytes;
 inline constexpr size_t kIpAndUdpHeaderBytes = 28;
 inline constexpr size_t kMinMtu = 1280;
 // Every path carries a datagram of this size, and no control message is larger.
@@ -47,8 +51,8 @@ enum class Route : uint8_t {
   kForwardRepair,  // The same for a retransmission.
 };
 
-// The fields that each hop rewrites. They are not authenticated: like the IP header they affect
-// when and where a datagram arrives, and never what a receiver accepts.
+// The fields that each hop of a stream datagram rewrites, and HopAuthenticator protects. They
+// affect when and where a datagram arrives, and never what a receiver accepts.
 struct HopHeader {
   static constexpr uint16_t kNoReceiver = 0xffff;
 
@@ -119,6 +123,21 @@ class DatagramCipher {
   GenerationTag generation_tag_;
   SenderId sender_id_;
   std::shared_ptr<gcm_key_data> key_;
+};
+
+// Binds the hop header of a stream datagram to the rest of its header and to its destination, with
+// a truncated SipHash-2-4 at the datagram's end. Not thread-safe.
+class HopAuthenticator {
+ public:
+  explicit HopAuthenticator(const GenerationSecret& secret);
+
+  void WriteTag(Endpoint destination, std::span<std::byte> datagram) const;
+  [[nodiscard]] bool VerifyTag(Endpoint destination, std::span<const std::byte> datagram) const;
+
+ private:
+  uint64_t ComputeTag(Endpoint destination, std::span<const std::byte> datagram) const;
+
+  std::shared_ptr<EVP_MAC_CTX> context_;
 };
 
 // A sealed datagram that a host keeps to send it, each time with a new hop header.

@@ -37,12 +37,22 @@ TEST(DatagramTest, SurvivesAChangeOfTheHopHeader) {
 
 TEST(DatagramTest, RejectsEveryOtherChangeAndEveryTruncation) {
   const DatagramCipher cipher(kSecret, DatagramKind::kGroupStream, kSenderId);
-  const Bytes original = SealDatagram(cipher, 1);
+  const HopAuthenticator authenticator(kSecret);
+  constexpr Endpoint kDestination{1, 2};
+  Bytes original = SealDatagram(cipher, 1);
+  authenticator.WriteTag(kDestination, original);
+  EXPECT_TRUE(HopAuthenticator(kSecret).VerifyTag(kDestination, original));
+  EXPECT_TRUE(authenticator.VerifyTag(kDestination, original));
+  EXPECT_FALSE(authenticator.VerifyTag({3, 2}, original));
+  EXPECT_FALSE(HopAuthenticator({.id = kSecret.id}).VerifyTag(kDestination, original));
   Bytes plaintext;
-  for (size_t index = kHopHeaderBytes; index < original.size(); ++index) {
+  for (size_t index = 0; index < original.size(); ++index) {
     Bytes datagram = original;
     datagram[index] ^= std::byte{1};
-    EXPECT_FALSE(cipher.OpenDatagram(datagram, plaintext)) << "index=" << index;
+    const bool is_hop_byte = index < kHopHeaderBytes || index >= original.size() - kHopTagBytes;
+    EXPECT_FALSE(is_hop_byte ? authenticator.VerifyTag(kDestination, datagram)
+                             : cipher.OpenDatagram(datagram, plaintext))
+        << "index=" << index;
     const auto truncated = std::span(original).first(index);
     EXPECT_FALSE(ParseDatagramHeader(truncated) && cipher.OpenDatagram(truncated, plaintext));
   }

@@ -1,0 +1,25 @@
+# Fault replies caused a retry storm on a saturated link
+
+**Found by.** A developer (a model), in the simulator; `page-cross-traffic.md` lists it as not solved.
+
+**Symptom.** 16 clones without prefetch on 8 Mbit/s made the server send 29 images by multicast. On the relay it had sent 50 after 60 s, and
+no clone had finished.
+
+**Cause.** Control intervals run only while bulk data flows. A stream of fault replies and their repairs stayed at its initial 25 MB/s.
+
+**Fix.** If a stream sends more repairs than new data in 500 ms, and its median member reports a queue, its rate becomes what that
+member has received. Random loss makes no queue, so it still does not lower the rate.
+
+| `page_simulator`, multicast and relay | Images before | Images after | Wire times after |
+|---|---|---|---|
+| 16 clones, 8 Mbit/s, no prefetch | 28.6 and over 50 | 1.1 and 2.1 | 1.2 and 3.4 |
+| 8 clones, 10 Mbit/s, server 100 times as fast | 1.4 and 1.5 | 1.4 and 1.5 | 1.4 and 1.7 |
+| 8 clones, 2 Mbit/s, server 500 times as fast | 20 and 114 | 19 and 118 | 2.3 and 1.7 |
+
+Two further reported cases did not stall before the fix. With 66 simulated hosts on one core, 64 clones read 16 MiB in 2.9 and 4.7 s, and the server
+sent under 1.1 images. A server with ten times the link rate and 16 TCP connections sent 1.04 images.
+
+**Remaining.** The last row: the rate never falls below 4 Mbit/s. The clones finish, but most datagrams are dropped
+(`slow_links_overflow_queues`).
+
+**Test.** `OverloadTest.FaultRepliesAloneLowerTheRateOnASaturatedLink`. Its scenario is the first row.
