@@ -2,9 +2,13 @@
  *
  * Each clone verifies every page of incompressible memory, in steps of PAGE_STRIDE pages, which
  * must be coprime to their count. It then writes the number of wrong words to
- * OUTPUT_DIRECTORY/CLONE_ID, so that the report needs no network. */
+ * OUTPUT_DIRECTORY/CLONE_ID, so that the report needs no network.
+ *
+ * Clones do not start while OUTPUT_DIRECTORY/pause exists. If OUTPUT_DIRECTORY/fail exists, first
+ * attempts fail after a scan without wrong words. */
 #include <limits.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 #include "expect.h"
 
@@ -14,6 +18,12 @@ static uint64_t compute_word(uint64_t seed, uint64_t index) {
   uint64_t word = ((seed << 32) + index) * 0x9e3779b97f4a7c15;
   word = (word ^ word >> 31) * 0xbf58476d1ce4e5b9;
   return word ^ word >> 29;
+}
+
+static int has_file(const char* directory, const char* name) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s/%s", directory, name);
+  return access(path, F_OK) == 0;
 }
 
 int main(int argument_count, char** arguments) {
@@ -36,6 +46,7 @@ int main(int argument_count, char** arguments) {
     return ff_join_clones(cluster, -1) < 0;
   }
 
+  while (has_file(arguments[1], "pause")) usleep(20000);
   const uint64_t first_page = page_stride == 1 ? 0 : compute_word(seed, member_id) % page_count;
   int wrong_count = 0;
   for (uint64_t step = 0; step < page_count; ++step) {
@@ -44,6 +55,7 @@ int main(int argument_count, char** arguments) {
       wrong_count += words[index] != compute_word(seed, index);
     }
   }
+  if (wrong_count == 0 && ff_get_attempt(cluster) == 1 && has_file(arguments[1], "fail")) return 1;
   char path[PATH_MAX];
   snprintf(path, sizeof path, "%s/%d", arguments[1], member_id);
   FILE* file = fopen(path, "w");
