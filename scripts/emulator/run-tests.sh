@@ -52,7 +52,7 @@ list_tests() {
 
 scripts/emulator/run.sh uname --kernel-name --kernel-release --kernel-version
 scripts/emulator/run.sh build/tests/guests/compare_exchange_flags
-test_ids=$(list_tests "(emulated or emulated_only) and not (emulated_parallel or emulated_systemd)")
+test_ids=$(list_tests "(emulated or emulated_only) and not emulated_systemd")
 parallel_test_ids=$(list_tests emulated_parallel)
 systemd_test_ids=$(list_tests emulated_systemd)
 rm -rf "$LOG_DIRECTORY"
