@@ -57,13 +57,15 @@ typedef struct {
  *
  * The fork takes effect when its member list is written to the metadata store, which happens only
  * after each listed clone has executed instructions. If the call fails, no clone returns from it:
- *   -EAGAIN     fewer than min_clone_count hosts have room, or this host is draining
- *   -ETIMEDOUT  timeout_ms expired
+ *   -EAGAIN     fewer than min_clone_count hosts had room within timeout_ms, or this host is
+ *               draining
+ *   -ETIMEDOUT  timeout_ms expired for another reason
  *   -ENOTSUP    the process holds state that cannot be forked; the error text names it
  * The call outlasts timeout_ms only while the outcome of that write is unknown.
  *
  * If a clone crashes, exits with a non-zero status or loses its host before it commits a result,
- * it starts again from this call under the same ID. Its siblings are unaffected. A host can run
+ * it starts again from this call under the same ID. Its siblings are unaffected. A crash with a
+ * task, and a host loss with FF_FORK_ELASTIC, do not count against max_attempts. A host can run
  * clones of several forks. */
 int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 

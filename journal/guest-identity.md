@@ -28,3 +28,5 @@ as 0. On Debian's 6.1, a killed parent that was reaped while its daemon was stop
 
 The report runs after all other exit handlers and destructors, since any of them can crash. `_exit(0)` with an open
 handle stays unknown on old kernels.
+
+0.5.0 closes both gaps: see `bugs/reused_pid_acts_as_member.md` and `bugs/parent_exit_status_is_unknown.md`.

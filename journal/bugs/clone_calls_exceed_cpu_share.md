@@ -11,3 +11,5 @@
   charged: a clone that uses its whole share has only 0.03 cores left for the daemon's work, which would slow ordinary
   `map` jobs.
 - Test: `test_calls_of_a_clone_leave_another_user_its_cpu_share`. It failed on the old code.
+- Later: a loop of claims that time out is charged too, since that delays no task. The test's case `claim` covers it, and
+  its case `start-processes` is the expected failure for the rest.

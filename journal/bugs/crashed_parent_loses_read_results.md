@@ -12,6 +12,4 @@ or exits with status 0. Cost: the forks of failed parents stay until `flockfork 
 **Test.** `test_retention_spares_the_results_of_a_crashed_parent_and_of_an_open_handle`. On 0.4.0 it fails at
 an earlier assertion.
 
-**Open.** A tester's `read_results_never_expire_after_daemon_restart` shows a further cost. If the daemon restarts
-and the parent then exits without another call, nobody sees its status, and the fork stays. Taking an unseen
-exit for a success would lose the results of a parent that died with its host.
+`read_results_never_expire_after_daemon_restart` was a further cost.

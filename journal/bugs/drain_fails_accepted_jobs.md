@@ -1,15 +1,15 @@
-# A drain of a parent's host fails its jobs
+# A drain of a parent's host failed its jobs
 
-**Found by.** A tester (a model), area `followup_core`. Scripts: `drain_fails_accepted_jobs.sh`.
+**Found by** a tester (a model), area `followup_core`.
 
-**Symptom.** On a draining host, a job cannot fork again after a daemon restart, and a resident parent's
-new jobs fail.
+**Symptom.** On a draining host, a job could not fork again after a daemon restart, and a resident parent's new jobs
+failed.
 
-**Cause.** A draining host refuses every new fork.
+**Cause.** A draining host refused every fork outside a clone.
 
-**Fix.** Not fixed, and no code was tried. `docs/commands.md` promises that refusal, and that the host
-has no served fork once `drain` has returned. Admitting a resident parent's jobs would break both.
-Admitting only repeated forks needs a flag from each client, and `drain` would have to count a job while
-its daemon is down.
+**Fix.** A repeated fork of a job, and each fork of a resident parent, has the internal flag `kIgnoreDrain`. A new
+parent is still refused. Admitting every elastic fork would have been simpler, but lets new jobs start on a host that is
+about to be shut down. Cost: a busy resident parent keeps `drain` waiting, and an idle one can serve a fork after
+`drain` has returned, so the operator stops `serve` first.
 
-**Test.** Only the script.
+**Test.** `test_draining_host_refuses_only_new_jobs_of_new_parents`. Seen to fail on the old code.

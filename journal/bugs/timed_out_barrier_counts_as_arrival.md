@@ -16,7 +16,4 @@ last call withdraws. Cost: a read of the fork and a write for each timeout.
 the promise, and now requires the promise. It fails without the fix (seen). Also
 `BarrierIgnoresAWithdrawnArrivalThatTheViewStillHas`.
 
-**Open.** `barrier_timed_out_in_partition_counts_as_arrival`: if the daemon is paused or cut off from etcd after the
-arrival, the library times out before the withdrawal, and the arrival can still open the barrier. No fix was
-built. The call would have to block past its timeout or report an unknown outcome, and
-`test_timed_out_call_has_no_effect` requires `-ETIMEDOUT` from a paused daemon.
+A fault between the arrival and its withdrawal is the subject of `barrier_timed_out_in_partition_counts_as_arrival`.

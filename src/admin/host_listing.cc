@@ -39,8 +39,8 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
-// Returns the clone counts of the draining hosts that answer, by host name.
-absl::flat_hash_map<std::string, uint32_t> AnnounceDrains(ChannelPool& channels,
+// Returns the replies of the draining hosts that answer, by host name.
+absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(ChannelPool& channels,
                                                           std::vector<KnownHost> hosts) {
   std::erase_if(hosts,
                 [](const KnownHost& host) { return !host.is_up || !host.record.is_draining(); });
@@ -52,11 +52,11 @@ absl::flat_hash_map<std::string, uint32_t> AnnounceDrains(ChannelPool& channels,
     proto::Control::Stub(channels.GetChannel(hosts[index].record.host()))
         .AnnounceDrain(&call, {}, &replies[index]);
   });
-  absl::flat_hash_map<std::string, uint32_t> clone_counts;
+  absl::flat_hash_map<std::string, proto::AnnounceDrainReply> replies_by_name;
   for (size_t index = 0; index < hosts.size(); ++index) {
-    clone_counts[hosts[index].record.host().name()] = replies[index].clone_count();
+    replies_by_name[hosts[index].record.host().name()] = replies[index];
   }
-  return clone_counts;
+  return replies_by_name;
 }
 
 }  // namespace
@@ -65,7 +65,7 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
                                                              ChannelPool& channels) {
   ForkCatalog catalog(etcd);
   FF_ASSIGN_OR_RETURN(auto known_hosts, HostCatalog(etcd).ListHosts(GetEtcdDeadline()));
-  auto reported_counts = AnnounceDrains(channels, known_hosts);
+  auto replies = AnnounceDrains(channels, known_hosts);
   FF_ASSIGN_OR_RETURN(const auto forks, catalog.ReadActiveForks(GetEtcdDeadline()));
   auto loads = CountLoad(forks);
   std::vector<proto::HostStatus> hosts;
@@ -75,8 +75,8 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
     host.set_is_up(known_host.is_up);
     // Also without a lease: the host's clones run until the ledger shows their end.
     host.set_clone_count(
-        std::max(loads[reference.incarnation()].clone_count, reported_counts[reference.name()]));
-    host.set_served_fork_count(loads[reference.incarnation()].served_fork_count);
+        std::max(loads[reference.incarnation()].clone_count, replies[reference.name()].clone_count()));
+    host.set_served_fork_count(std::max(loads[reference.incarnation()].served_fork_count, replies[reference.name()].task_queue_count()));
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <pwd.h>
 
 #include "base/subprocess.h"
 #include "slurm/host_list.h"
@@ -33,6 +34,14 @@ absl::StatusOr<std::string> FindSelectedJob(const std::string& host_name, uid_t 
       absl::StrFormat("no Slurm allocation: user %d has no running job on %s", uid, host_name));
 }
 
+bool HasUserName(uid_t uid) {
+  passwd entry{};
+  passwd* result = nullptr;
+  std::string buffer(size_t{64} << 10, '\0');
+  getpwuid_r(uid, &entry, buffer.data(), buffer.size(), &result);
+  return result != nullptr;
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> FindRunningSlurmJob(const std::string& host_name, uid_t uid,
@@ -42,7 +51,8 @@ absl::StatusOr<std::string> FindRunningSlurmJob(const std::string& host_name, ui
     auto job_id = FindSelectedJob(host_name, uid, "--jobs=" + likely_job_id);
     if (job_id.ok()) return job_id;
   }
-  return FindSelectedJob(host_name, uid, absl::StrCat("--user=", uid));
+  // For a user without a name on this host, `squeue --user` succeeds and lists nothing.
+  return FindSelectedJob(host_name, uid, HasUserName(uid) ? absl::StrCat("--user=", uid) : "--all");
 }
 
 absl::Status CheckIsSlurmNode(const std::string& host_name) {

@@ -246,6 +246,13 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue
   return entry->queue;
 }
 
+size_t TaskService::CountUsedQueues() {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::count_if(standalone_queues_, [](const auto& entry) {
+    return !entry.second.queue->IsComplete() && !entry.second.queue->GetForkIds().empty();
+  });
+}
+
 proto::TaskDemand TaskService::ReadDemand(const proto::ReadTaskDemandRequest& request) {
   const auto queue = FindQueue(request.queue_id(), request.header().fork_id(), request.owner_uid());
   if (queue.ok()) return (*queue)->ReadDemand(request);

@@ -36,6 +36,9 @@ class TaskService {
   absl::StatusOr<std::shared_ptr<TaskWorker>> GetWorker(
       const std::shared_ptr<CloneAttempt>& attempt);
 
+  // Returns the number of incomplete standalone queues that have had a fork.
+  size_t CountUsedQueues();
+
   // Serves Control.ReadTaskDemand.
   proto::TaskDemand ReadDemand(const proto::ReadTaskDemandRequest& request);
 

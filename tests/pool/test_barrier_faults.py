@@ -1,5 +1,6 @@
-"""Barrier calls whose timeout expires while the caller's daemon is stopped."""
+"""Barrier calls while the caller's daemon is stopped or restarts."""
 
+import errno
 import os
 import signal
 import sys
@@ -7,6 +8,7 @@ import time
 
 import pytest
 from local_pool import wait_until
+from scripted_fork import ScriptedFork
 
 # Each member reports the outcome of its last call as the name of a directory.
 SCRIPT = """
@@ -47,3 +49,14 @@ def test_call_counts_only_if_it_succeeds(create_pool, tmp_path, has_clone_tried)
     time.sleep(5)  # The library gives up 2 s after the timeout of each of two calls.
     os.kill(daemon_pid, signal.SIGCONT)
     assert wait_until(lambda: list(tmp_path.glob("0.*")))[0].suffix == clone_outcome
+
+
+def test_arrival_before_a_restart_has_an_unknown_outcome(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    print("barrier -1", file=fork.parent.stdin, flush=True)
+    parent_key = f"/flockfork/forks/{fork.fork_id}/members/0"
+    wait_until(lambda: pool.run_etcdctl("store0", "get", "--keys-only", parent_key))
+    pool.inject_fault("host0", "restart")
+    assert fork.parent.stdout.readline().startswith(f"{-errno.ECONNRESET} ")
+    assert fork.call_parent("barrier -1")[0] == -errno.ECONNRESET

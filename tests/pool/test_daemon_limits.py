@@ -71,3 +71,16 @@ def test_join_waits_for_a_descriptor(create_pool):
         print("join -1", file=fork.parent.stdin, flush=True)
         time.sleep(6)  # The daemon drops a connection that it cannot serve for 5 s.
     assert fork.parent.stdout.readline() == "1 \n"
+
+
+def test_allocation_waits_for_memory(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "attempt 0") == (1, "")
+    pid = pool.get_daemon_pid("host1")
+    data_kib = int(Path(f"/proc/{pid}/status").read_text().partition("VmData:")[2].split()[0])
+    with lower_limit(pid, resource.RLIMIT_DATA, (data_kib << 10) + (12 << 20)):
+        fork.post_command(1, "send_large 1")
+        time.sleep(2)
+    assert fork.call_parent("receive_large 0")[0] == 0
+    assert pool.get_daemon_pid("host1") == pid

@@ -114,3 +114,7 @@ def test_lost_etcd_is_named_and_the_parent_forks_after_its_return(create_pool):
 
     wait_until(are_hosts_ready)
     expect_next_fork_succeeds(pool, guest)
+
+
+def test_timeout_during_the_fork_of_the_capture_child_is_reported_as_such(shared_pool):
+    shared_pool.run_guest("late_capture_child")

@@ -33,6 +33,18 @@ def test_draining_host_refuses_only_new_jobs_of_new_parents(create_pool, tmp_pat
     pool.run_command("drain", "host0")
 
 
+def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
+    pool = create_pool(4)
+    client = Client(pool, tmp_path)
+    client.start_ready_parent()
+    job, _ = client.start_gated_job("--host=host1", "--clone-hosts=host2,host3")
+    drain = pool.start_command("drain", "host1")
+    assert "1 served forks" in drain.stderr.readline()
+    (tmp_path / "gate").unlink()
+    assert read_output(job) == EXPECTED_OUTPUT
+    assert drain.wait(timeout=60) == 0
+
+
 def test_job_waits_for_its_daemon_until_its_queue_timeout(create_pool, tmp_path):
     pool = create_pool(4)
     job, timed_job = create_job(tmp_path / "job"), create_job(tmp_path / "timed_job")

@@ -1,6 +1,7 @@
 """Placement, messages, barriers and commits on a pool without host faults."""
 
 import errno
+import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -129,7 +130,11 @@ def test_concurrent_forks_share_no_host_and_a_repeated_fork_returns_to_its_hosts
     for fork in forks:
         end_fork(fork)
     wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
-    assert list_hosts(ScriptedFork(pool, 2)) == list_hosts(first)
+    last = ScriptedFork(pool, 2)
+    # A spare replaces a host that answers 50 ms later than three times the median.
+    pattern = rf"(?:{first.fork_id}|{last.fork_id}) .* slow_host_count=(\d+)"
+    slow_host_count = sum(map(int, re.findall(pattern, pool.read_daemon_log("host0"))))
+    assert len(list_hosts(last) - list_hosts(first)) <= slow_host_count
 
 
 def test_host_short_of_memory_is_refused(create_pool):

@@ -118,6 +118,13 @@ def test_allocation_of_another_user_admits_no_clone(slurm):
     # slurmctld was asked for the jobs of that user, not for all jobs.
     assert "REQUEST_JOB_USER_INFO" in slurm.run_client("sdiag").stdout
 
+    slurm.cancel_jobs()
+    unnamed_uid = 54321
+    identity = [f"--reuid={unnamed_uid}", f"--regid={unnamed_uid}", "--clear-groups"]
+    slurm.run_client("setpriv", *identity, "salloc", "--no-shell", "--chdir=/", "-w", "host[1-2]")
+    result = slurm.pool.run_command(*arguments, user=unnamed_uid, group=unnamed_uid, **options)
+    assert result.stdout == READS
+
 
 @pytest.mark.parametrize("cause", ["cancellation", "completion", "time limit"])
 def test_end_of_the_allocation_kills_clones(slurm, cause):

@@ -52,6 +52,7 @@ class GrowthScheduler {
   TimePoint next_host_count_time_;
   uint32_t requested_host_count_ = 0;
   uint32_t failed_round_count_ = 0;  // Consecutive rounds that restored fewer clones than intended.
+  uint32_t timed_out_round_count_ = 0;  // Consecutive, too.
   std::optional<Round> round_;
 };
 

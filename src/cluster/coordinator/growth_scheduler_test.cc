@@ -53,6 +53,12 @@ class GrowthTest : public testing::Test {
   std::optional<Coordinator> coordinator_;
 };
 
+TEST_F(GrowthTest, RestoreTimeoutGrowsWhileRestoresTimeOut) {
+  io_.operation_errors["restart"] = absl::DeadlineExceededError("the restore is slow");
+  for (int index = 0; index < 4; ++index) GrantHosts(1);
+  EXPECT_GT(io_.last_restart.deadline, io_.now + 6s);
+}
+
 TEST_F(GrowthTest, ReleasesGrantedClonesOnlyAfterTheRecordListsThem) {
   AdvanceTime(1s);
   EXPECT_EQ(io_.requested_host_count, 2);

@@ -166,6 +166,7 @@ grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,
                                            const proto::AnnounceDrainRequest* /*request*/,
                                            proto::AnnounceDrainReply* reply) {
   ++drain_announcement_count_;
+  reply->set_task_queue_count(count_task_queues_());
   reply->set_clone_count(context_.admission.GetUsage().clone_count);
   return grpc::Status::OK;
 }

@@ -14,11 +14,11 @@ class ControlService final : public proto::Control::Service {
   using DemandReader = std::function<proto::TaskDemand(const proto::ReadTaskDemandRequest&)>;
 
   ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner,
-                 DemandReader read_demand)
+                 DemandReader read_demand, std::function<size_t()> count_task_queues)
       : context_(context),
         table_(table),
         check_owner_(std::move(check_owner)),
-        read_demand_(std::move(read_demand)) {}
+        read_demand_(std::move(read_demand)), count_task_queues_(std::move(count_task_queues)) {}
 
   grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
                             proto::ReserveCloneReply* reply) override;
@@ -64,6 +64,7 @@ class ControlService final : public proto::Control::Service {
   ForkTable& table_;
   const OwnerCheck check_owner_;
   const DemandReader read_demand_;
+  const std::function<size_t()> count_task_queues_;
   std::atomic<uint64_t> drain_announcement_count_ = 0;  // Since the flag was last found unset.
 };
 

@@ -88,6 +88,7 @@ class HostSelector {
   // True if so many hosts have answered with an error that the fork itself must be the cause.
   // Timeouts and restarts of daemons do not count.
   bool HasPersistentFailures() const;
+  size_t CountSlowHosts() const { return slow_host_names_.size(); }
   size_t CountTimedOutRounds() const { return timed_out_round_numbers_.size(); }
   // Of all rounds so far.
   HostRefusals ListRefusals() const;
@@ -171,6 +172,7 @@ class HostSelector {
   // Of those failures that no fault of a host explains.
   std::set<std::string> rejecting_host_names_;
   std::set<uint32_t> rejected_round_numbers_;
+  std::set<std::string> slow_host_names_;
   Duration slow_host_timeout_ = 500ms;
 
   // Of the successful calls, in order of completion.

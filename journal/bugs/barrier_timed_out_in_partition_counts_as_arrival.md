@@ -1,0 +1,23 @@
+# A barrier call that timed out during a fault still counted
+
+**Found by** testers (models), areas `review_clients` and `core`. Further scripts:
+`barrier_timed_out_in_daemon_pause_counts`, `cancelled_barrier_counts_after_join`.
+
+**Symptom.** A member got `-ETIMEDOUT`, or its thread was cancelled, and the others then passed without it.
+
+**Cause.** Only a write to etcd withdraws an arrival, and the library returned without waiting for that write.
+
+**Fix.** No protocol can both keep every timeout and agree on the outcome across a partition, so the fix is a two-phase
+commit that makes the uncertain period short. A call with a timeout first announces itself, which opens nothing. Once
+all members have, the daemon proposes the arrival; the library acknowledges it and from then on waits for the daemon, as
+`ff_fork` does for an unknown commit. A cancellation waits for the withdrawal. After a restart of the daemon, a parent
+that may have arrived gets `-ECONNRESET`. Rejected: always waiting for the withdrawal, which turns each timeout without
+etcd into a hang; and arrivals with an expiry time, which need synchronized clocks and still leave a member that is cut
+off unaware of an opening.
+
+**Test.** `test_call_counts_only_if_it_succeeds`. Seen to fail on the old code.
+`test_cancelled_call_consumes_nothing[barrier]` has a further assertion.
+
+**Cost.** A second write for each member but the last, if its call has a timeout, as all of Python's do. The first
+arrival at a barrier waits at least 200 ms, so that a last member with timeout 0 still passes. `MemberRecord` has a new
+field. A member that polls must call again before the barrier can open.

@@ -1,0 +1,16 @@
+# Calls failed at the descriptor limit, and a failed allocation aborted the daemon
+
+**Found by** a model that read the code.
+
+**Symptom.** A join failed after 5 s at the limit. A message of 16 MiB ended a daemon under `RLIMIT_DATA`.
+
+**Cause.** The daemon gave up identifying the caller, and nothing handles `std::bad_alloc`.
+
+**Fix.** The daemon tells the library to repeat a call that it has not read. `operator new` waits up to 10 s for memory.
+A commit can still be refused if no descriptor is left for its replica, as `docs/resources.md` says.
+
+**Test.** `test_join_waits_for_a_descriptor` and `test_allocation_waits_for_memory`. Seen to fail on the old code.
+
+**Open.** A longer shortage still aborts, as does any failed allocation of gRPC. Waiting forever would leave a daemon
+that holds its lease and serves nothing, which is worse than a restart. The code is not exception-safe, so catching the
+exception could leave wrong state. `tests/known_bugs` has the script.

@@ -1,0 +1,16 @@
+# Clones that all waited for a dead parent waited forever
+
+**Found by** a model that reviewed the fix of `receive_hangs_after_every_sender_is_lost`.
+
+**Symptom.** The fork never ended, and kept its hosts.
+
+**Cause.** Each clone took its siblings for possible senders.
+
+**Fix.** Once the parent has ended, the first remaining clone probes all others every second. If two rounds show that
+each only waits without a timeout, and has received nothing in between, their calls return `-EHOSTDOWN`. A clone's other
+threads must be in a private futex wait without a timeout, and must not have run. Failing every receive after the
+parent's end was rejected, because clones may go on exchanging messages. Python waits in short calls, which
+`ff_poll_message` marks as one unlimited wait. A thread that waits in another way, such as `pthread_join`, counts as a
+possible sender. A signal handler does not.
+
+**Test.** `test_receives_of_orphans_fail_only_if_no_thread_can_send`. Seen to fail on the old code.
