@@ -66,6 +66,9 @@ class TaskQueue::WorkerHandler : public TaskStream::Handler {
     const absl::MutexLock lock(&queue_.mutex_);
     if (!queue_.workers_.contains(worker_id_)) return;
     queue_.scheduler_.RecordTransfer(worker_id_, new_bytes, is_sending);
+    // The outputs of a clone can arrive long after its exit.
+    TimePoint& inactive_since = queue_.workers_.at(worker_id_).inactive_since;
+    inactive_since = is_sending ? TimePoint::max() : std::max(inactive_since, Clock::now());
   }
 
   TaskQueue& queue_;

@@ -154,6 +154,9 @@ bool TaskService::RecordOutcome(const TaskQueue& queue) {
     return true;
   };
   return std::ranges::none_of(queue.GetForkIds(), [&](const std::string& fork_id) {
+    const auto state = context_.forks.ReadFork(fork_id, GetStoreDeadline());
+    // A final state never changes.
+    if (!state.ok() || !MayRunClones(*state)) return absl::IsUnavailable(state.status());
     return absl::IsUnavailable(
         context_.forks.UpdateRecord(fork_id, set_outcome, GetStoreDeadline()).status());
   });

@@ -1,5 +1,5 @@
 /* Checks how a standalone queue treats its forks.
- * Usage: standalone_queue late_claim|second_fork|unrelated_fork|kill */
+ * Usage: standalone_queue late_claim|second_fork|unrelated_fork|failed_fork|kill */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -55,11 +55,23 @@ static void check_second_fork(void) {
          -EHOSTDOWN);
   EXPECT(receive_output() == -EAGAIN);
   ff_member parent;
-  EXPECT(ff_get_member(fork_workers(1, FF_FORK_ELASTIC, 0), 0, &parent) == 0);
+  ff_cluster* queued = fork_workers(1, FF_FORK_ELASTIC, 0);
+  EXPECT(ff_join_clones(queued, 0) == -ETIMEDOUT && ff_get_member(queued, 0, &parent) == 0);
   EXPECT(parent.state == FF_MEMBER_RUNNING);
   ff_task task;
   EXPECT(ff_receive_task_output(queue, &task, 500) == -ETIMEDOUT);
   EXPECT(ff_send_message(occupant, 1, "", 0) == 0 && receive_output() == 1);
+}
+
+/* Prints the ID of a fork that has failed before another one completes the queue. */
+static void replace_failed_fork(void) {
+  const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
+  ff_cluster* failed = NULL;
+  if (ff_fork_for_task_queue(&options, 0, &address, &failed) != 0) _exit(1);
+  EXPECT(ff_join_clones(failed, -1) == 0);
+  ff_cluster* cluster = fork_workers(1, 0, 0);
+  EXPECT(receive_output() == 1 && ff_join_clones(cluster, -1) == 1);
+  puts(ff_get_fork_id(failed));
 }
 
 static void check_unrelated_fork(void) {
@@ -87,6 +99,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "late_claim") == 0) check_late_claim();
   if (strcmp(arguments[1], "second_fork") == 0) check_second_fork();
   if (strcmp(arguments[1], "unrelated_fork") == 0) check_unrelated_fork();
+  if (strcmp(arguments[1], "failed_fork") == 0) replace_failed_fork();
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
   return 0;
 }

@@ -63,3 +63,14 @@ def test_exit_after_a_restart_lets_read_results_expire(create_pool):
     assert pool.read_json("forks")
     parent.communicate("\n")
     wait_until(lambda: not pool.read_json("forks"), timeout_seconds=120)
+
+
+def test_aborted_fork_frees_the_host_of_its_unfinished_restore(create_pool):
+    pool = create_pool(2, settings={"max_clone_count": 1, "source_timeout_seconds": 600})
+    pool.add_input_rules("host1", "ip protocol udp counter drop")
+    pool.start_guest("scripted_member", 1, 0, 0, 600_000, 1)
+    wait_until(lambda: "packets 0 " not in pool.list_input_rules("host1"))
+    time.sleep(0.5)  # The first datagram can precede the call for the restore.
+    pool.inject_fault("host0", "restart")
+    pool.delete_input_rules("host1")
+    assert ScriptedFork(pool, 1).status == 1

@@ -204,3 +204,24 @@ def test_receives_of_orphans_fail_only_if_no_thread_can_send(shared_pool, expect
     fork_id = shared_pool.run_command("run", "--", *command).stdout.strip()
     shared_pool.run_command("wait", fork_id, "--timeout=60")
     assert shared_pool.run_command("logs", fork_id).stdout.count(expected) == 2
+
+
+EXITED_NESTED_PARENT = """
+import errno, os, time, flockfork
+cluster = flockfork.fork(1, timeout=60)
+if cluster.is_clone:
+    if flockfork.fork(1, timeout=60).is_clone:
+        while not os.path.exists("received"):
+            time.sleep(0.05)
+    os._exit(0)
+try:
+    cluster.receive_message()
+except OSError as error:
+    print(errno.errorcode[error.errno])
+os.mkdir("received")
+"""
+
+
+def test_exited_clone_that_serves_a_nested_fork_is_no_sender(shared_pool, tmp_path):
+    command = ["run", "--", sys.executable, "-c", EXITED_NESTED_PARENT]
+    assert shared_pool.run_command(*command, cwd=tmp_path).stdout == "EHOSTDOWN\n"

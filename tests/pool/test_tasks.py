@@ -265,3 +265,12 @@ def test_timed_out_claim_of_a_committed_clone_keeps_no_receive_waiting(shared_po
     assert fork.call_parent("submit -1 input")[0] == 0
     assert fork.call_parent("output 60000")[0] == -EHOSTDOWN
     assert fork.call_parent("kill 0") == (0, "")
+
+
+def test_failed_fork_stays_failed_when_another_completes_its_queue(shared_pool):
+    fork_id = shared_pool.run_guest("standalone_queue", "failed_fork").stdout.strip()
+    assert shared_pool.read_json("inspect", fork_id)["state"] == "failed"
+
+
+def test_output_that_is_in_transit_at_the_exit_of_its_clone_arrives(create_pool):
+    create_pool(2, link_mbit=40).run_guest("slow_last_output")

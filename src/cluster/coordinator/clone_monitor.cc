@@ -63,7 +63,8 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
         lost_attempts.push_back(
             {clone_id,
              {.failure_reason = DescribeHostLoss(clone.host(), *cause),
-              .is_preempted = state.record.is_elastic() || host_status == HostStatus::kShutDown}});
+              .is_preempted = state.record.is_elastic() || host_status == HostStatus::kShutDown,
+              .has_never_run = observation.refusal && !observation.is_released}});
       }
     }
   }

@@ -204,6 +204,13 @@ TEST_F(CloneMonitorTest, ResponseTimeoutDecidesAloneAfterAnElection) {
   EXPECT_THAT(ListEarlierReasons(1), ElementsAre("host host1 lost: it does not answer"));
 }
 
+TEST_F(CloneMonitorTest, AttemptThatHasNeverRunIsNotCounted) {
+  io_.state.record.set_max_attempts(1);
+  io_.operation_errors["release host1"] = absl::NotFoundError("no process");
+  AdvanceTime(1s);
+  EXPECT_EQ(GetMember(1).attempt(), 2);
+}
+
 TEST_F(CloneMonitorTest, UnreleasedAttemptIsLostAfterARefusalOrTenSeconds) {
   io_.operation_errors["release host1"] = absl::NotFoundError("no process");
   io_.blocked_operations = {"release host2"};

@@ -172,19 +172,21 @@ void ReservationSlot::EndReservationIf(absl::FunctionRef<bool(const Reservation&
   allocation_.RemoveClone();
 }
 
-// Queued forks wait for this host. A restored clone stays, because a commit may still list it.
+// Queued forks wait for this host. A restored clone stays until the fork ends, because a commit may
+// still list it.
 void ReservationSlot::EndReservationOfLostCoordinator() {
   absl::ReleasableMutexLock lock(&mutex_);
   if (!reservation_ || Clock::now() < reservation_->check_time) return;
   reservation_->check_time = Clock::now() + kCoordinatorCheckInterval;
-  const auto is_unused = [id = reservation_->id](const Reservation& reservation) {
-    return reservation.id == id && !reservation.restore_status.valid();
-  };
-  if (!is_unused(*reservation_)) return;
+  const uint64_t id = reservation_->id;
   lock.Release();
   const auto state =
       context_.forks.ReadMember(fork_id_, kParentId, Clock::now() + kCoordinatorCheckInterval);
-  if (state.ok() && !state->has_coordinator) EndReservationIf(is_unused, "coordinator lost");
+  if (!state.ok() || state->has_coordinator) return;
+  const auto is_obsolete = [&](const Reservation& reservation) {
+    return reservation.id == id && (state->HasEnded() || !reservation.restore_status.valid());
+  };
+  EndReservationIf(is_obsolete, "coordinator lost");
 }
 
 TimePoint ReservationSlot::ExpireReservation() {

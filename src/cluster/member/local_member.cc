@@ -21,7 +21,8 @@ constexpr Duration kCommitRetryDelay = 200ms;
 
 // The list of an elastic fork can have grown before its last known clone ended.
 bool AreAllClonesFinal(const ForkState& state) {
-  return !FindRunningClone(state) && (!state.record.is_elastic() || IsSnapshot(state));
+  return state.IsCommitted() && !FindRunningClone(state) &&
+         (!state.record.is_elastic() || IsSnapshot(state));
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
     attempt_count -= earlier.is_task_crash() + earlier.omitted_successor_count();
   }
   if (attempt_count >= guest_protocol::kMaxAttempts) return false;
+  if (outcome.has_never_run) return true;
   if (fork.max_attempts() <= 1 && !fork.is_elastic()) return false;
   const auto preemption_count =
       std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);
@@ -38,7 +39,7 @@ void AddEarlierAttempt(const AttemptOutcome& outcome, int64_t now_unix_us, Membe
   proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
   earlier.set_host_name(member.host().name());
   earlier.set_failure_reason(outcome.failure_reason);
-  earlier.set_is_preempted(outcome.is_preempted);
+  earlier.set_is_preempted(outcome.is_preempted || outcome.has_never_run);
   earlier.set_is_task_crash(outcome.is_task_crash);
   earlier.set_started_unix_us(member.started_unix_us());
   earlier.set_ended_unix_us(now_unix_us);

@@ -21,9 +21,11 @@ inline bool IsFinal(const proto::MemberRecord& member) {
   return member.state() != proto::MemberRecord::RUNNING;
 }
 
-// True if the member will send and receive no further message.
+// True if the member will send and receive no further message. A clone that serves a nested fork
+// records its usage at its exit, and has_exited only later.
 inline bool HasEnded(const proto::MemberRecord& member) {
-  return member.state() == proto::MemberRecord::FAILED || member.has_exited();
+  return member.state() == proto::MemberRecord::FAILED || member.has_exited() ||
+         (IsFinal(member) && member.has_usage());
 }
 
 inline bool IsSameHost(const proto::HostReference& left, const proto::HostReference& right) {
@@ -47,6 +49,7 @@ struct AttemptOutcome {
   bool is_retriable = true;
   bool is_preempted = false;       // By a daemon's orderly shutdown; if elastic, by any host loss.
   bool is_task_crash = false;      // The clone crashed while it held a task.
+  bool has_never_run = false;      // Its host had no restored process to release.
   bool is_source_timeout = false;  // Retriable only if another host has the pages.
 };
 

@@ -15,7 +15,8 @@ with open(f"/proc/{daemon_pid}/status") as file:
 if not sys.argv[2]:
     resource.prlimit(daemon_pid, resource.RLIMIT_DATA, (data_bytes + (12 << 20), -1))
 with contextlib.suppress(OSError):
-    cluster.send_message(0, bytes(16 << 20))
+    for _ in range(12):
+        cluster.send_message(0, bytes(16 << 20))
 PYTHON
 get_daemon_pid() { flockfork local status | awk '$1 == "host0" {print $3}'; }
 daemon_pid=$(get_daemon_pid)
