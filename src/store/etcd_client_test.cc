@@ -100,6 +100,20 @@ TEST(EtcdClientTest, WatchesThatStartDuringWritesReachTheLastValue) {
   for (const auto& mirror : mirrors) EXPECT_TRUE(mirror->WaitForValues({{"/a/count", "40"}}));
 }
 
+TEST(EtcdClientTest, WatchesLeaveAMemberWhoseDiskStalls) {
+  TestEtcd etcd(3);
+  // Each client selects a random member.
+  std::vector<std::unique_ptr<EtcdClient>> clients(16);
+  std::vector<std::unique_ptr<Mirror>> mirrors;
+  for (auto& client : clients) {
+    client = etcd.CreateClient();
+    ASSERT_TRUE(mirrors.emplace_back(std::make_unique<Mirror>(*client))->WaitForValues({}));
+  }
+  etcd.StallDisk(0);
+  RunOperation(etcd.GetClient(), MakePut("/a/1", "new"));
+  for (const auto& mirror : mirrors) ASSERT_TRUE(mirror->WaitForValues({{"/a/1", "new"}}));
+}
+
 TEST(EtcdClientTest, NamesEtcdWhenItHasNoQuorum) {
   TestEtcd etcd(3);
   etcd.KillMember(0);

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kSnapshotTimeout = 3s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
+constexpr uint64_t kProbesPerLinearizableRead = 3;
 constexpr Duration kReconnectDelay = 100ms;
 // After a callback, further events accumulate for this multiple of its duration. Every member of a
 // fork gets every member's events, and a callback's cost also grows with the number of members.
@@ -163,7 +164,9 @@ class EtcdWatcher::Stream {
   // client select another member.
   void ProbeMember() {
     etcd::RangeRequest read = MakeKeyRead("/");
-    read.set_serializable(true);  // A member without a leader refuses it all the same.
+    // A member without a leader refuses a serializable read too, but one whose disk has stalled
+    // answers it.
+    read.set_serializable(++probe_count_ % kProbesPerLinearizableRead != 0);
     client_.ReadRange(read, Clock::now() + kProbeTimeout).IgnoreError();
     next_probe_time_ = Clock::now() + kProbeInterval;
     for (const auto& [watch_id, watch] : watches_) watch.registration->DeliverUpdate();
@@ -217,6 +220,7 @@ class EtcdWatcher::Stream {
   std::deque<etcd::WatchRequest> requests_;
   etcd::WatchResponse response_;
   TimePoint next_probe_time_ = Clock::now() + kProbeInterval;
+  uint64_t probe_count_ = 0;
   bool is_woken_ = true;  // Each change of the registrations causes a wake-up.
   bool is_started_ = false;
   bool is_writing_ = true;  // The start of the call counts as a write.

@@ -11,6 +11,8 @@ constexpr Duration kRenewalTimeout = 1500ms;
 // A search must end well before the next renewal is due.
 constexpr Duration kStatusTimeout = 200ms;
 constexpr Duration kSearchInterval = 5s;
+// Every second renewal. A new leader expires a lease after 4 s.
+constexpr Duration kTermCheckInterval = 1500ms;
 
 }  // namespace
 
@@ -22,6 +24,10 @@ absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
     if (!response.ok()) {
       status = absl::UnavailableError(response.status().message());
       SelectMember(member_index_ + 1);
+      continue;
+    }
+    if (SelectMemberOfLaterTerm(response->header().raft_term())) {
+      status = absl::UnavailableError("the lease was renewed by a deposed leader");
       continue;
     }
     // A backup includes the leases. A renewal is not linearizable, so a read has to decide whether
@@ -70,13 +76,35 @@ bool LeaseRenewer::SelectLeader() {
   return false;
 }
 
+// A leader whose disk has stalled does not notice its successor, and keeps confirming renewals.
+bool LeaseRenewer::SelectMemberOfLaterTerm(uint64_t term) {
+  const size_t member_count = client_.GetMemberCount();
+  if (member_count == 1 || Clock::now() < next_term_check_time_) return false;
+  if (checked_member_index_ % member_count == member_index_ % member_count) ++checked_member_index_;
+  const std::optional<etcd::StatusResponse> response = FetchStatus(checked_member_index_);
+  if (!response.has_value() || response->header().raft_term() < term) {
+    ++checked_member_index_;
+    return false;
+  }
+  next_term_check_time_ = Clock::now() + kTermCheckInterval;
+  if (response->header().raft_term() == term) return false;
+  SelectMember(checked_member_index_);
+  return true;
+}
+
 bool LeaseRenewer::IsLeader(uint64_t member_index) const {
+  const std::optional<etcd::StatusResponse> response = FetchStatus(member_index);
+  return response.has_value() && response->leader_id() == response->header().member_id() &&
+         response->header().raft_term() >= term_;
+}
+
+std::optional<etcd::StatusResponse> LeaseRenewer::FetchStatus(uint64_t member_index) const {
   grpc::ClientContext context;
   PrepareEtcdCall(context, Clock::now() + kStatusTimeout);
   etcd::StatusResponse response;
   etcd::Maintenance::Stub stub(client_.GetChannel(member_index));
-  return stub.Status(&context, {}, &response).ok() &&
-         response.leader_id() == response.header().member_id();
+  if (!stub.Status(&context, {}, &response).ok()) return std::nullopt;
+  return response;
 }
 
 }  // namespace flockfork

@@ -28,6 +28,9 @@ class LeaseRenewer {
   // Returns false if no member answers as the leader.
   bool SelectLeader();
   bool IsLeader(uint64_t member_index) const;
+  // Returns false unless another member is due for a check, and has a term above `term`.
+  bool SelectMemberOfLaterTerm(uint64_t term);
+  std::optional<etcd::StatusResponse> FetchStatus(uint64_t member_index) const;
 
   EtcdClient& client_;
   uint64_t member_index_;  // Modulo the member count.
@@ -35,6 +38,8 @@ class LeaseRenewer {
   uint64_t term_ = 0;
   uint64_t leader_term_ = 0;  // The term in which the selected member is known to be the leader.
   TimePoint next_search_time_;
+  uint64_t checked_member_index_ = member_index_ + 1;
+  TimePoint next_term_check_time_;
 };
 
 }  // namespace flockfork

@@ -39,7 +39,11 @@ int main(int argument_count, char** arguments) {
   }
 
   ff_cluster* cluster = NULL;
-  const int member_id = fork_clones(atoi(arguments[2]), &cluster);
+  const ff_fork_options options = {.clone_count = atoi(arguments[2]),
+                                   .max_attempts = 1 + has_file(arguments[1], "fail"),
+                                   .timeout_ms = 120000};
+  const int member_id = ff_fork(&options, &cluster);
+  EXPECT(member_id >= 0);
   if (member_id == 0) {
     puts(ff_get_fork_id(cluster));
     fflush(stdout);

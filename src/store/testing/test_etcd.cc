@@ -9,6 +9,7 @@
 
 #include "base/random.h"
 #include "base/subprocess.h"
+#include "base/text_file.h"
 #include "deployment/certificates.h"
 #include "store/etcd_requests.h"
 
@@ -72,6 +73,7 @@ TestEtcd::TestEtcd(int member_count)
 
 TestEtcd::~TestEtcd() {
   client_.reset();
+  if (tracer_pid_ != 0 && kill(tracer_pid_, SIGKILL) == 0) waitpid(tracer_pid_, nullptr, 0);
   for (int index = 0; index < std::ssize(pids_); ++index) KillMember(index);
 }
 
@@ -121,6 +123,17 @@ void TestEtcd::KillMember(int index) {
 
 void TestEtcd::SignalMember(int index, int signal_number) const {
   FF_CHECK(pids_[index] > 0 && kill(pids_[index], signal_number) == 0);
+}
+
+void TestEtcd::StallDisk(int index) {
+  const std::string trace_path = directory_.GetPath() / "trace";
+  tracer_pid_ = StartProcess({GetValue(FindProgram("strace")), "--follow-forks",
+                              "--trace=fdatasync", "--inject=fdatasync:delay_enter=1000s",
+                              "--output=" + trace_path, absl::StrCat("--attach=", pids_[index])});
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_OK(RunOperations(*client_, {MakePut("stall", "")}, GetTestDeadline()).status());
+    return ReadTextFile(trace_path).value_or("").find("fdatasync(") != std::string::npos;
+  }));
 }
 
 }  // namespace flockfork

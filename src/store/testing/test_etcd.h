@@ -39,12 +39,15 @@ class TestEtcd {
   void StartMember(int index);
   void KillMember(int index);
   void SignalMember(int index, int signal_number) const;
+  // Blocks the member's calls of fdatasync(2) from now on. May be called once.
+  void StallDisk(int index);
 
  private:
   TemporaryDirectory directory_;
   TlsFiles tls_files_;
   std::vector<std::string> addresses_;
   std::vector<pid_t> pids_;
+  pid_t tracer_pid_ = 0;
   std::unique_ptr<ChannelPool> channels_;
   std::unique_ptr<EtcdClient> client_;
 };
