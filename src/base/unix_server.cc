@@ -1,5 +1,6 @@
 #include "base/unix_server.h"
 
+#include <sched.h>
 #include <sys/stat.h>
 
 #include "base/socket_io.h"
@@ -8,6 +9,23 @@
 #include "base/time.h"
 
 namespace flockfork {
+namespace {
+
+// Like bind(2). A client that connects before the following chmod(2) must not get EACCES, which it
+// would not retry. The umask belongs to the process, so this uses a thread with its own copy.
+int BindWithoutUmask(int fd, const sockaddr_un& address) {
+  int error_number = 0;
+  std::thread([&] {
+    if (unshare(CLONE_FS) == 0) umask(0);
+    if (bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+      error_number = errno;
+    }
+  }).join();
+  errno = error_number;
+  return error_number == 0 ? 0 : -1;
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<UnixServer>> UnixServer::Start(const std::string& path,
                                                               Handler handler) {
@@ -21,8 +39,8 @@ absl::StatusOr<std::unique_ptr<UnixServer>> UnixServer::Start(const std::string&
   }
   unlink(path.c_str());
   UniqueFd listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (bind(listener.Get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      chmod(path.c_str(), 0666) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
+  if (BindWithoutUmask(listener.Get(), address) != 0 || chmod(path.c_str(), 0666) != 0 ||
+      listen(listener.Get(), SOMAXCONN) != 0) {
     return MakeErrnoError("listening on %s failed", path);
   }
   return std::unique_ptr<UnixServer>(new UnixServer(std::move(listener), std::move(handler)));
