@@ -113,20 +113,36 @@ def test_elastic_fork_ends_with_its_timeout_or_its_parent(pool):
         job.wait_for_state("failed")
 
 
-def test_resident_parent_queues_several_jobs_and_drops_that_of_a_lost_host(pool, tmp_path):
+def test_join_reports_the_abort_of_a_queued_fork_after_a_restart_of_the_daemon(pool):
+    Job(pool, "running", 2)
+    job = Job(pool, "queued", 1, flags=ELASTIC, host="host1")
+    assert job.parent.stdout.readline().strip() == job.fork_id
+    pool.inject_fault("host1", "kill-daemon")
+    pool.inject_fault("host1", "restart")
+    assert job.parent.stdout.readline().startswith(f"{-errno.ECANCELED} the fork was aborted")
+
+
+@pytest.mark.parametrize("is_command_lost", [True, False])
+def test_resident_parent_queues_several_jobs_and_drops_that_of_a_lost_host(
+    pool, tmp_path, is_command_lost
+):
     occupant = Job(pool, "running", 2)
     client = Client(pool, tmp_path)
     parent = client.start_ready_parent()
-    jobs = [client.start_job("--host", host) for host in ("host1", "host0", "host0")]
+    jobs = [client.start_job("--host", "host1")]
+    (lost_fork_id,) = wait_until(lambda: list_forks(pool, "queued"))
+    jobs += [client.start_job("--host", "host0") for _ in range(2)]
     wait_until(lambda: len(list_forks(pool, "queued")) == 3)
     pool.inject_fault("host1", "kill")
-    jobs[0].kill()  # It runs outside the host's namespaces, and would fork again after the restart.
+    if is_command_lost:  # It runs outside the host's namespaces, and otherwise forks again.
+        jobs.pop(0).kill()
     pool.inject_fault("host1", "restart")
-    wait_until(lambda: len(list_forks(pool, "queued")) == 2)
+    wait_until(lambda: lost_fork_id not in list_forks(pool, "queued"))
+    wait_until(lambda: len(list_forks(pool, "queued")) == len(jobs))
     parent.terminate()
     occupant.kill_fork()
     with ThreadPoolExecutor() as executor:
-        for output, errors in executor.map(lambda job: job.communicate(timeout=60), jobs[1:]):
+        for output, errors in executor.map(lambda job: job.communicate(timeout=60), jobs):
             assert output == EXPECTED_OUTPUT, errors
 
 

@@ -13,19 +13,29 @@ BENCHMARK_PATH = Path(__file__).parents[2] / "bench" / "fork_benchmark.py"
 LINK_MBIT = 80
 
 
-def test_removed_host_rejoins_the_group_before_it_has_caught_up(create_pool):
+def repair_link_of_removed_host(create_pool, min_received_bytes):
+    """Repairs it once a healthy host has `min_received_bytes`. Returns the server's log."""
     pool = create_pool(4, link_mbit=LINK_MBIT)
     pool.set_link("host3", link_mbit=LINK_MBIT // 10)
     command = [BENCHMARK_PATH, f"--build-directory={BUILD_DIRECTORY}", "--existing-pool"]
     command += [f"--link-mbit={LINK_MBIT}", "--clones=3", "--index-mib=64"]
     with subprocess.Popen(command, env=pool.environment, stdout=subprocess.PIPE) as benchmark:
         wait_until(lambda: "leaves the group" in pool.read_daemon_log("host0"))
-        # Right after its removal, the host lacks so little that it would catch up at once.
-        wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 12 << 20)
+        wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > min_received_bytes)
         pool.set_link("host3", link_mbit=LINK_MBIT)
         output, _ = benchmark.communicate(timeout=300)
     assert json.loads(output)["is_verified"]
-    assert "rejoins the group: is_catching_up=true" in pool.read_daemon_log("host0")
+    return pool.read_daemon_log("host0")
+
+
+def test_removed_host_rejoins_the_group_if_its_link_recovers_at_once(create_pool):
+    # The host lacks so little that it can catch up before it rejoins.
+    assert "rejoins the group" in repair_link_of_removed_host(create_pool, min_received_bytes=0)
+
+
+def test_removed_host_rejoins_the_group_before_it_has_caught_up(create_pool):
+    log = repair_link_of_removed_host(create_pool, min_received_bytes=12 << 20)
+    assert "rejoins the group: is_catching_up=true" in log
 
 
 @pytest.mark.parametrize("transport", ["multicast", "relay"])

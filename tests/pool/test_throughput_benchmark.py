@@ -26,6 +26,15 @@ class Benchmark:
         command = [BENCHMARK_PATH, *arguments.split()]
         return subprocess.run(command, check=check, timeout=300, **self._options, **options)
 
+    def run_backlog(self, arguments):
+        """A backlog withdraws the jobs that have no output in time, so this extends its window."""
+        for seconds in (1, 4, 16, 64):
+            flags = f"{TIMED_FLAGS} --seconds={seconds}"
+            lines = self.run_command(f"backlog {arguments} {flags}").stdout
+            if any(json.loads(line)["kind"] == "job" for line in lines.splitlines()):
+                return lines
+        raise TimeoutError(f"no job of `backlog {arguments}` had output within {seconds} s")
+
     def summarize_lines(self, lines):
         result = self.run_command("summarize - --window-seconds 0 3600", check=False, input=lines)
         return result.returncode, json.loads(result.stdout)
@@ -57,14 +66,12 @@ def benchmark(shared_pool):
 
 def test_summary_counts_the_reads_of_every_mode(benchmark):
     with benchmark.start_command("monitor --interval-seconds=2") as monitor:
-        lines = "".join(
-            benchmark.run_command(f"{mode} inputs {TIMED_FLAGS}").stdout
-            for mode in (OPEN_LOOP, f"{OPEN_LOOP} --concatenate-in=.", "backlog")
-        )
+        lines = benchmark.run_command(f"{OPEN_LOOP} inputs {TIMED_FLAGS}").stdout
+        lines += "".join(map(benchmark.run_backlog, ("inputs --concatenate-in=.", "inputs")))
         lines += monitor.stdout.readline()
     records = list(map(json.loads, lines.splitlines()))
     jobs = [record for record in records if record["kind"] == "job"]
-    assert {record.get("mode") for record in records} == {None, "open-loop", "backlog"}
+    assert {job["mode"] for job in jobs} == {"open-loop", "backlog"}
     lines = "".join(f"{json.dumps(record)}\n" for record in (records[0], *jobs, records[-1]))
     lines += benchmark.run_command("alone inputs --clones=2 --lane-counts 1 3").stdout
 
@@ -81,7 +88,7 @@ def test_output_with_another_checksum_fails_the_run(benchmark):
         user["lanes"] = [user["lanes"][0] | {"checksum": user["lanes"][1]["checksum"]}]
     (benchmark.directory / "workload.json").write_text(json.dumps(users))
 
-    lines = benchmark.run_command(f"{OPEN_LOOP} . {TIMED_FLAGS}").stdout
+    lines = benchmark.run_backlog(".")
     exit_status, summary = benchmark.summarize_lines(lines)
     assert (exit_status, summary["correct_job_count"]) == (1, 0)
     assert summary["errors"][0].startswith("the checksum is")

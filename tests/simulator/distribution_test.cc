@@ -246,6 +246,15 @@ TEST_P(DistributionTest, RepeatForkSendsOnlyTheChangedPagesAndNoOffers) {
   }
 }
 
+TEST_P(DistributionTest, RepeatForkFetchesTheChangedPagesWithoutFaults) {
+  scenario_.warm_count = scenario_.clone_count;
+  scenario_.are_caches_inherited = true;
+  scenario_.cached_fraction = 0.98;
+  scenario_.workload = Workload::kSparse;
+  scenario_.linger_duration = 5s;
+  EXPECT_NEAR(RunToCompletion().server_copies, 0.02, 0.005);
+}
+
 TEST_P(DistributionTest, RepeatForkWithManyScatteredChangesDoesNotSendWholeBlocks) {
   scenario_.warm_count = scenario_.clone_count;
   scenario_.are_caches_inherited = true;
