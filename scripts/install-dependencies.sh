@@ -21,7 +21,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-pysam vsearch
   munge slurm-wlm snakemake
-  bubblewrap ca-certificates e2fsprogs kmod qemu-system-x86 systemd
+  bubblewrap ca-certificates e2fsprogs kmod qemu-system-x86 strace systemd
   curl git isal lz4 man-db patchelf zstd
 )
 

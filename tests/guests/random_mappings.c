@@ -1,7 +1,7 @@
 /* Applies the same random mapping calls, writes and fork(2)s in a parent, its clone and that
  * clone's clone, and compares every result and read. The parent's kernel is the reference.
  *
- * Usage: random_mappings KIND SEED FORK_DEPTH PATH_OF_32_MIB_FILE [idle-thread]
+ * Usage: random_mappings KIND SEED FORK_DEPTH PATH_OF_32_MIB_FILE [idle-thread [no-dontunmap]]
  *
  * KIND is private, dense, shared or file. Dense memory is private, and has so much data that a
  * clone maps it from its host's image.
@@ -63,6 +63,7 @@ static uint64_t random_state;
 static int64_t cluster_pages[kClusterCount];
 static int64_t operation_count;
 static bool is_file_mapping;
+static int dontunmap_flag;
 static int remaining_phase_count;
 static Trace* trace; /* Shared with fork(2) children. */
 static sigjmp_buf fault_context;
@@ -168,7 +169,7 @@ static int64_t apply_step(const Step* step) { /* NOLINT(misc-no-recursion) */
     case kForkChild:
       return is_odd ? run_child(step->child_depth + 1) : 0;
     case kMoveWithoutUnmap:
-      return remap_pages(step->page, 1, 1, step->other_page, MREMAP_DONTUNMAP);
+      return remap_pages(step->page, 1, 1, step->other_page, dontunmap_flag);
     case kGrow:
       return remap_pages(step->page, 1, step->page_count, step->other_page, 0);
     default:
@@ -273,6 +274,7 @@ int main(int argument_count, char** arguments) {
   EXPECT(argument_count >= 5);
   pthread_t thread;
   EXPECT(argument_count == 5 || pthread_create(&thread, NULL, wait_forever, NULL) == 0);
+  dontunmap_flag = argument_count == 7 ? 0 : MREMAP_DONTUNMAP;
   const bool is_shared = strcmp(arguments[1], "shared") == 0;
   is_file_mapping = strcmp(arguments[1], "file") == 0;
   const int fd = is_file_mapping ? open(arguments[4], O_RDONLY) : -1;

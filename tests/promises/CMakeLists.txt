@@ -19,3 +19,9 @@ target_link_options(promise_workload_with_defect PRIVATE
 
 set_target_properties(promise_workload promise_workload_with_defect PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/guests)
+
+add_library(fork_gate MODULE workload/fork_gate.c)
+set_target_properties(fork_gate PROPERTIES
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/guests)
+target_compile_definitions(fork_gate PRIVATE _GNU_SOURCE)
+target_link_libraries(fork_gate PRIVATE flockfork)

@@ -19,8 +19,9 @@ from pathlib import Path
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
 
 from promises import clocks, resources
-from promises.client import Client, stage_workload
-from promises.history import ANY_HOST, History
+from promises.client import Client, stage_installation, stage_workload
+from promises.fault_log import ANY_HOST
+from promises.history import History
 from promises.load import run_load
 from promises.local_check import PROFILES, LocalOptions, start_local_check
 from promises.requests import FULL_POOL_SETTINGS
@@ -67,6 +68,8 @@ def run_local(arguments: argparse.Namespace) -> int:
             episode_seconds=arguments.seconds,
             mtu=arguments.mtu,
             has_backlog=has_backlog,
+            slack_seconds=arguments.slack_seconds,
+            accelerates_disk_audit=arguments.accelerate_disk_audit,
             settings=arguments.settings,
         )
         with start_local_check(options) as check:
@@ -90,7 +93,10 @@ def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Cli
     workload_path = Path(workload or get_guest_path("promise_workload"))
     staged_path = stage_workload(workload_path, BUILD_DIRECTORY / "lib", staging_directory)
     environment = {**os.environ, "PYTHONPATH": f"{BUILD_DIRECTORY}/lib/python3/dist-packages"}
-    return Client(FLOCKFORK_PATH, staged_path, arguments.history, environment)
+    flockfork = FLOCKFORK_PATH
+    if arguments.command == "load":  # Other users then run the command.
+        flockfork = stage_installation(BUILD_DIRECTORY, staging_directory)
+    return Client(flockfork, staged_path, arguments.history, environment)
 
 
 def run_jobs(arguments: argparse.Namespace, client: Client) -> None:
@@ -187,6 +193,17 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--mtu", type=int, default=LocalOptions.mtu, help="of every link")
     local.add_argument("--profile", nargs="+", choices=PROFILES, default=[*PROFILES], help="faults")
     local.add_argument("--settings", type=json.loads, default={}, help="of the daemons, as JSON")
+    local.add_argument(
+        "--slack-seconds",
+        type=float,
+        default=LocalOptions.slack_seconds,
+        help="tolerance of time bounds; raise it on a loaded machine",
+    )
+    local.add_argument(
+        "--accelerate-disk-audit",
+        action="store_true",
+        help="age leftover files and restart their daemon, instead of waiting up to 7 minutes",
+    )
     load = add_command("load", run_jobs)
     load.add_argument("--parent-hosts", nargs="+", help="for a local pool; default: this host")
     load.add_argument("--backlog", action="store_true", help=f"needs {FULL_POOL_SETTINGS}")

@@ -1,6 +1,7 @@
 """Runs parents and commands as a user would, and records what they return."""
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -159,6 +160,7 @@ class Client:
         self.record_event(
             "map",
             **fields,
+            is_piped=is_piped,
             digest=compute_digest(output),
             expected_digest=compute_digest(expected_output),
             # What a failed job may leave instead.
@@ -198,9 +200,11 @@ class Client:
         pipe: IO[bytes] | None = None,
         uid: int = 0,
     ) -> int:
-        command = [str(self.flockfork), name, *(["--host", host] if host else []), *arguments]
-        command = [*format_user_switch(uid), *command]
-        if uid and host:  # Only root can enter a host of a local pool, where faults reach it.
+        command = [*format_user_switch(uid), str(self.flockfork), name, *arguments]
+        if host:
+            # As on a separate machine, faults reach the command, and it has only its host's daemon.
+            socket_path = Path(self.environment["FLOCKFORK_POOL"], host, "guest.sock")
+            command = ["env", "--unset=FLOCKFORK_POOL", f"FLOCKFORK_SOCKET={socket_path}", *command]
             command = [str(self.flockfork), "local", "exec", host, "--", *command]
         self.record_event("job_start", job=job, host=host or socket.gethostname())
         # A pipe would stay open in a leaked snapshot process, and hide the parent's exit.
@@ -232,21 +236,31 @@ class Client:
     def get_job_path(self, job: str) -> Path:
         return self.history_directory / f"{job}.jsonl"
 
+    def _run_fork_command(
+        self, name: str, fork_id: str, is_audit: bool, *options: object, wait_seconds: float = 0
+    ) -> tuple[str, dict[str, Any]]:
+        """Returns the command's output, and the fields of its event."""
+        fields = {"fork_id": fork_id, "is_audit": is_audit, "call_time": time.time()}
+        timeout_seconds = wait_seconds + COMMAND_TIMEOUT_SECONDS
+        result = self.run_command(name, fork_id, *options, timeout_seconds=timeout_seconds)
+        return result.stdout, fields | {"status": result.returncode, "error": result.stderr}
+
+    def inspect_fork(self, fork_id: str, is_audit: bool = False) -> None:
+        report, fields = self._run_fork_command("inspect", fork_id, is_audit, "--json")
+        self.record_event("inspect", report=json.loads(report or "{}"), **fields)
+
+    def list_unfinished_forks(self) -> list[dict[str, Any]]:
+        rows = self.read_listing("forks") or []
+        return [row for row in rows if row["state"] in ("queued", "running")]
+
     def observe_fork(self, fork_id: str, wait_seconds: float, is_audit: bool) -> None:
         """Records `flockfork wait`, `inspect` and `results`. An audit runs without faults."""
-
-        def run_fork_command(name: str, *options: object) -> tuple[str, dict[str, Any]]:
-            fields = {"fork_id": fork_id, "is_audit": is_audit, "call_time": time.time()}
-            timeout_seconds = wait_seconds + COMMAND_TIMEOUT_SECONDS
-            result = self.run_command(name, fork_id, *options, timeout_seconds=timeout_seconds)
-            return result.stdout, fields | {"status": result.returncode, "error": result.stderr}
-
-        _, fields = run_fork_command("wait", "--timeout", round(wait_seconds))
+        run_command = functools.partial(self._run_fork_command, wait_seconds=wait_seconds)
+        _, fields = run_command("wait", fork_id, is_audit, "--timeout", round(wait_seconds))
         self.record_event("wait", **fields)
-        report, fields = run_fork_command("inspect", "--json")
-        self.record_event("inspect", report=json.loads(report or "{}"), **fields)
+        self.inspect_fork(fork_id, is_audit)
         with tempfile.TemporaryDirectory() as directory:
-            _, fields = run_fork_command("results", "--output-directory", directory)
+            _, fields = run_command("results", fork_id, is_audit, "--output-directory", directory)
             self.record_event("results", digests=_read_result_digests(Path(directory)), **fields)
 
     def audit_forks(self) -> list[str]:

@@ -14,7 +14,7 @@ PROBE_COUNT = 20
 PROBE_TIMEOUT_SECONDS = 0.5
 # A probe holds the client's send time and a field for the server's time.
 PROBE_FORMAT = struct.Struct("!dd")
-TIME_FIELDS = ("time", "call_time")
+TIME_FIELDS = ("time", "call_time", "start_time", "end_time")
 
 
 def serve_time(port: int, duration_seconds: float) -> None:

@@ -1,24 +1,18 @@
-"""Draws a schedule of overlapping faults from a seed, and applies it to a local pool."""
+"""Draws a schedule of overlapping faults from a seed."""
 
 import bisect
-import contextlib
-import os
+import itertools
 import random
-import signal
-import tempfile
-import threading
-import time
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 
-from local_pool import LocalPool, wait_until
-
-from promises.client import Client
-from promises.history import ORDERLY_RESTART_KIND, STORE_HOSTS
-from promises.resources import list_snapshots
+from promises.fault_log import (
+    KILL_SNAPSHOTS_KIND,
+    LEASE_SECONDS,
+    OLD_DISK_KIND,
+    ORDERLY_RESTART_KIND,
+    STORE_HOSTS,
+)
 from promises.scenarios import draw_log_uniform, draw_skewed_index
 
 LINK_MBIT = 1000  # Without a cap, transfers would end before a fault could interrupt them.
@@ -41,21 +35,24 @@ FAULT_COMMANDS = {
     "slow-link": ("link --link-mbit=10", f"link --link-mbit={LINK_MBIT}"),
 }
 HOST_FAULT_KINDS = tuple(kind for kind in FAULT_COMMANDS if kind != "wipe")
-# The host runs on during this fault, and then restarts with its disk of the fault's start.
-OLD_DISK_KIND = "old-disk"
 # The host's replicas move while other hosts fail. A drain excuses no error.
 DRAIN_KIND = "drain"
 # The link gets worse in these steps, each for an equal part of the fault's duration.
 DEGRADING_LINK_KIND = "degrading-link"
 LINK_STEPS = ((200, 0), (50, 1), (10, 5), (2, 20))  # Mbit/s and percentage of lost packets.
-# Ends the snapshots that serve forks, and those that are retained for repeat forks.
-KILL_SNAPSHOTS_KIND = "kill-snapshots"
 PARTIAL_FAULT_KINDS = (ORDERLY_RESTART_KIND, DEGRADING_LINK_KIND, KILL_SNAPSHOTS_KIND)
 PROCESS_FAULT_KINDS = ("kill", "kill-daemon", "kill-daemon", "pause")
 STORE_FAULT_KINDS = ("kill", "pause", "isolate", "isolate-inbound", "isolate-outbound")
 # In a schedule, stands for the host that evaluates the queue when the fault starts.
 EVALUATOR_HOST = "evaluator"
 EVALUATOR_FAULT_KINDS = ("kill", "kill-daemon", ORDERLY_RESTART_KIND, "pause", "isolate")
+PARTITION_KIND = "partition"  # The host drops the packets of one peer. Both still reach etcd.
+LEADER_HOST = "leader"  # Stands for etcd's leader when the fault starts.
+STALLED_DISK_KIND = "stalled-disk"
+# Stands for an operator, who works on one peer at a time. Both kinds begin with a complete drain.
+MAINTENANCE_HOST = "maintenance"
+REBOOT_KIND = "reboot"
+REPLACEMENT_KIND = "replacement"  # A machine with another name takes over the host's address.
 
 
 @dataclass(frozen=True, order=True)
@@ -64,6 +61,7 @@ class Fault:
     end_seconds: float
     host: str
     kind: str
+    peer: str = ""
 
     def overlaps(self, other: "Fault") -> bool:
         return self.start_seconds < other.end_seconds and other.start_seconds < self.end_seconds
@@ -135,142 +133,47 @@ class FaultSchedule:
             kind = self._random.choice(EVALUATOR_FAULT_KINDS)
             self._add_fault(EVALUATOR_HOST, kind, MAX_FAULT_SECONDS)
 
+    def add_compound_faults(self) -> None:
+        """Adds faults that leave a host partly working, or that follow an expiry of its lease."""
+        choose, uniform = self._random.choice, self._random.uniform
+        for _ in range(max(1, round(self._duration_seconds / 10))):
+            host = self._hosts[draw_skewed_index(self._random, len(self._hosts))]
+            start_seconds = uniform(1, max(1, self._duration_seconds - 3 * LEASE_SECONDS))
+            end_seconds = start_seconds + uniform(LEASE_SECONDS, 2 * LEASE_SECONDS)
+            self._insert_fault(Fault(start_seconds, end_seconds, host, "pause"))
+            host, kind = choose([host, choose(self._hosts)]), choose(PROCESS_FAULT_KINDS)
+            start_seconds = end_seconds + uniform(0, 1)
+            self._insert_fault(Fault(start_seconds, start_seconds + 1, host, kind))
+        for _ in range(max(1, round(self._duration_seconds / 15))):
+            self._insert_fault(Fault(*self._draw_long_interval(), LEADER_HOST, STALLED_DISK_KIND))
+        for _ in range(round(self._duration_seconds / 3)):
+            interval = self._draw_long_interval()
+            pairs = list(itertools.permutations(self._random.sample(self._hosts, 2)))
+            for host, peer in pairs[: choose([1, 2, 2])]:
+                self._insert_fault(Fault(*interval, host, PARTITION_KIND, peer))
+
+    def add_rolling_drains(self) -> None:
+        self._add_maintenance(REBOOT_KIND, step_seconds=5)
+
+    def add_replacements(self) -> None:
+        self._add_maintenance(REPLACEMENT_KIND, step_seconds=15)
+
+    def _add_maintenance(self, kind: str, step_seconds: int) -> None:
+        hosts = itertools.cycle(self._random.sample(self._hosts, len(self._hosts)))
+        for start_seconds in range(1, round(self._duration_seconds), step_seconds):
+            interval = (start_seconds, start_seconds + 1)  # A drain that takes longer extends it.
+            self._insert_fault(Fault(*interval, MAINTENANCE_HOST, kind, next(hosts)))
+
+    def _draw_long_interval(self) -> tuple[float, float]:
+        start_seconds = self._random.uniform(0, self._duration_seconds - LEASE_SECONDS)
+        return start_seconds, start_seconds + self._random.uniform(LEASE_SECONDS, MAX_FAULT_SECONDS)
+
     def _add_fault(self, host: str, kind: str, max_seconds: float) -> None:
         start_seconds = self._random.uniform(0, self._duration_seconds - 1)
         end_seconds = start_seconds + draw_log_uniform(self._random, MIN_FAULT_SECONDS, max_seconds)
-        fault = Fault(start_seconds, min(end_seconds, self._duration_seconds), host, kind)
-        if not any(other.host == host and other.overlaps(fault) for other in self.faults):
+        self._insert_fault(Fault(start_seconds, end_seconds, host, kind))
+
+    def _insert_fault(self, fault: Fault) -> None:
+        fault = replace(fault, end_seconds=min(fault.end_seconds, self._duration_seconds))
+        if not any(other.host == fault.host and other.overlaps(fault) for other in self.faults):
             bisect.insort(self.faults, fault)
-
-
-def apply_schedule(client: Client, schedule: Sequence[Fault]) -> None:
-    """Returns once every fault has been injected, ended and recorded."""
-    origin = time.monotonic()
-    host_locks: dict[str, threading.Lock] = defaultdict(threading.Lock)
-
-    def sleep_until(offset_seconds: float) -> None:
-        time.sleep(max(0, origin + offset_seconds - time.monotonic()))
-
-    def apply_fault(fault: Fault, **fields: object) -> None:
-        with host_locks[fault.host]:
-            _restart_crashed_daemons(client, [fault.host])
-            if fault.kind == DRAIN_KIND:
-                with _drain_host(client, fault.host):
-                    sleep_until(fault.end_seconds)
-                return
-            fields |= {"host": fault.host, "action": fault.kind, "start_time": time.time()}
-            with INJECTORS.get(fault.kind, _inject_fault)(client, fault):
-                sleep_until(fault.end_seconds)
-            client.record_event("fault", end_time=time.time(), **fields)
-
-    def apply_host_faults(host: str) -> None:
-        for fault in (fault for fault in schedule if fault.host == host):
-            sleep_until(fault.start_seconds)
-            if host != EVALUATOR_HOST:
-                apply_fault(fault)
-            elif (evaluator := _find_evaluator(client)) and not host_locks[evaluator].locked():
-                apply_fault(replace(fault, host=evaluator), is_evaluator=True)
-
-    hosts = {fault.host for fault in schedule}
-    with ThreadPoolExecutor(len(hosts) or 1) as executor:
-        list(executor.map(apply_host_faults, hosts))
-    _restart_crashed_daemons(client, hosts=None)
-
-
-def _find_evaluator(client: Client) -> str:
-    """Returns "" if no fork is queued, or the first etcd member does not answer."""
-    pool = LocalPool(Path(client.environment["FLOCKFORK_POOL"]))
-    arguments = ("get", "/flockfork/fork-queue/evaluator", "--print-value-only")
-    options = ("--consistency=s", "--command-timeout=1s", "--dial-timeout=1s")
-    return pool.run_etcdctl(STORE_HOSTS[0], *arguments, *options, check=False).strip()
-
-
-def _run_local_command(client: Client, host: str, command: str, *arguments: object) -> None:
-    result = client.run_command("local", command, host, *arguments, timeout_seconds=120)
-    if result.returncode != 0:
-        client.record_event("recovery_failure", command=result.args, error=result.stderr)
-
-
-@contextlib.contextmanager
-def _inject_fault(client: Client, fault: Fault) -> Iterator[None]:
-    injection, removal = FAULT_COMMANDS[fault.kind]
-    _run_local_command(client, fault.host, *injection.split())
-    yield
-    _run_local_command(client, fault.host, *removal.split())
-
-
-@contextlib.contextmanager
-def _roll_back_disk(client: Client, fault: Fault) -> Iterator[None]:
-    data_directory = Path(client.environment["FLOCKFORK_POOL"], fault.host, "data")
-
-    def replace_contents(source: Path, destination: Path) -> None:
-        script = 'find "$2" -mindepth 1 -delete && cp --archive "$1/." "$2"'
-        _run_local_command(client, fault.host, "fault", "kill")
-        _run_local_command(
-            client, fault.host, "exec", "--", "sh", "-c", script, "sh", source, destination
-        )
-        _run_local_command(client, fault.host, "fault", "restart")
-
-    with tempfile.TemporaryDirectory() as backup_directory:
-        replace_contents(data_directory, Path(backup_directory))
-        yield
-        replace_contents(Path(backup_directory), data_directory)
-
-
-@contextlib.contextmanager
-def _restart_daemon(client: Client, fault: Fault) -> Iterator[None]:
-    _run_local_command(client, fault.host, "fault", "restart")
-    yield
-
-
-@contextlib.contextmanager
-def _degrade_link(client: Client, fault: Fault) -> Iterator[None]:
-    def set_link(link_mbit: int, loss_percent: int) -> None:
-        options = (f"--link-mbit={link_mbit}", f"--loss-percent={loss_percent}")
-        _run_local_command(client, fault.host, "link", *options)
-
-    for step in LINK_STEPS:
-        set_link(*step)
-        time.sleep((fault.end_seconds - fault.start_seconds) / len(LINK_STEPS))
-    yield
-    set_link(LINK_MBIT, 0)
-
-
-@contextlib.contextmanager
-def _kill_snapshots(client: Client, fault: Fault) -> Iterator[None]:
-    for row in client.read_listing("local", "status") or []:
-        for pid in list_snapshots(row["pid"]) if row["host"] == fault.host else ():
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-    yield
-
-
-# The kinds that FAULT_COMMANDS cannot describe.
-INJECTORS = {
-    OLD_DISK_KIND: _roll_back_disk,
-    ORDERLY_RESTART_KIND: _restart_daemon,
-    DEGRADING_LINK_KIND: _degrade_link,
-    KILL_SNAPSHOTS_KIND: _kill_snapshots,
-}
-
-
-@contextlib.contextmanager
-def _drain_host(client: Client, host: str) -> Iterator[None]:
-    """`host` was certainly draining from the event's start_time to its end_time."""
-    call_time = time.time()
-    is_confirmed = client.run_command("drain", host, "--no-wait").returncode == 0
-    start_time = time.time()
-    yield
-    times = {"call_time": call_time, "start_time": start_time, "end_time": time.time()}
-    # The command fails while etcd has no quorum.
-    wait_until(lambda: not client.run_command("drain", host, "--cancel").returncode)
-    if is_confirmed:
-        client.record_event("drain", host=host, **times)
-
-
-def _restart_crashed_daemons(client: Client, hosts: Sequence[str] | None) -> None:
-    """A daemon that has ended without a fault is a violation, which a later fault would hide."""
-    for row in client.read_listing("local", "status") or []:
-        if not row["pid"] and (hosts is None or row["host"] in hosts):
-            client.record_event("recovery_failure", host=row["host"], error="the daemon has exited")
-            client.run_command("local", "fault", row["host"], "restart")

@@ -5,23 +5,22 @@ import json
 import math
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-Event = dict[str, Any]
+from promises.fault_log import ANY_HOST, FaultLog
+from promises.fault_log import Event as Event
 
-ANY_HOST = "all"
-ORDERLY_RESTART_KIND = "restart"
-STORE_HOSTS = ("store0", "store1", "store2")
 # Each of these users runs one job, so no host has a cached page of theirs before it.
 SINGLE_JOB_USER_IDS = range(1 << 20, 1 << 30)
-# How long after its end a fault may still explain an error: leases, elections and reconnects.
-RECOVERY_SECONDS = 10.0
-QUEUE_EXIT_SECONDS = 2.0
+# The machine that replaces a host has that host's address, and its name with this suffix.
+REPLACEMENT_SUFFIX = "-replacement"
+DEFAULT_SLACK_SECONDS = 2.0
+TIME_RESOLUTION_SECONDS = 0.001  # `flockfork inspect` truncates its times.
 
 
 def record_event(path: Path, kind: str, **fields: Any) -> None:
@@ -49,6 +48,16 @@ def parse_time(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
 
 
+def parse_end_time(text: str | None) -> float:
+    """Returns an upper bound of a time of `flockfork inspect`, which may not be recorded yet."""
+    return parse_time(text) + TIME_RESOLUTION_SECONDS if text else math.inf
+
+
+def get_node_name(host: str) -> str:
+    """Returns the name by which the local pool and its faults know `host`."""
+    return host.replace(REPLACEMENT_SUFFIX, "")
+
+
 class EventList:
     """Events in order of time."""
 
@@ -73,6 +82,29 @@ class Attempt:
     host: str
     state: str  # Every attempt but the last is "failed".
     failure_reason: str
+    request_time: float  # The creation of the fork, or the end of the previous attempt.
+    start_time: float  # Infinite if its host did not report it.
+    end_time: float
+
+
+def list_attempts(report: Event) -> list[Attempt]:
+    attempts = []
+    for member in report["members"]:
+        request_time = parse_time(report["created_at"])
+        for number, record in enumerate([*member["earlier_attempts"], member], start=1):
+            attempt = Attempt(
+                member["clone_id"],
+                number,
+                get_node_name(record["host"]),
+                record.get("state", "failed"),
+                record["failure_reason"],
+                request_time,
+                parse_end_time(record["started_at"]),
+                parse_end_time(record["ended_at"]),
+            )
+            attempts.append(attempt)
+            request_time = attempt.end_time
+    return attempts
 
 
 class Fork(EventList):
@@ -91,71 +123,41 @@ class Fork(EventList):
         audit = self.find_event("inspect", is_audit=True, status=0)
         # The report of `flockfork inspect` after all faults have ended.
         self.audit: Event | None = audit["report"] if audit else None
-        # A clone that fails while it waits for a page leaves no event, so only the audit is
-        # certain to be later than the fork.
-        self.end_time: float = audit["time"] if audit else math.inf
         self.is_elastic: bool = self.call["is_elastic"]
         if self.is_elastic and self.audit:
             self.clone_ids = [member["clone_id"] for member in self.audit["members"]]
 
     @cached_property
     def attempts(self) -> list[Attempt]:
-        attempts = []
-        for member in self.audit["members"] if self.audit else []:
-            for number, record in enumerate([*member["earlier_attempts"], member], start=1):
-                state, reason = record.get("state", "failed"), record["failure_reason"]
-                attempts.append(Attempt(member["clone_id"], number, record["host"], state, reason))
-        return attempts
+        return list_attempts(self.audit) if self.audit else []
 
     @cached_property
     def final_attempts(self) -> dict[int, Attempt]:
         return {attempt.clone_id: attempt for attempt in self.attempts}
 
-    def get_attempt_limit(self, clone_id: int) -> int:
-        """Not counted: a task's crash, an orderly daemon restart, an elastic fork's lost host."""
-        exits = self.find_events("planned_exit", member=clone_id)
-        uncounted_numbers = {event["attempt"] for event in exits if "task_id" in event}
-        restarted_hosts = {
-            fault["host"]
-            for fault in self.history.find_events("fault", action=ORDERLY_RESTART_KIND)
-            if self.max_attempts > 1 and self.start_time < fault["end_time"]
-        }
-        for attempt in self.attempts:
-            is_host_lost = self.is_elastic and self.is_disturbed((attempt.host, *STORE_HOSTS))
-            if attempt.clone_id == clone_id and (is_host_lost or attempt.host in restarted_hosts):
-                uncounted_numbers.add(attempt.number)
-        return self.max_attempts + len(uncounted_numbers)
+    @cached_property
+    def parent_host(self) -> str:
+        """ANY_HOST if the history does not show it."""
+        if self.audit:
+            return get_node_name(self.audit["parent_host"])
+        job_start = self.history.find_event("job_start", job=self.call["job"])
+        job_host = job_start["host"] if job_start and not self.call.get("is_nested") else ANY_HOST
+        return self.history.host_by_machine.get(self.call["machine"], job_host)
 
-    @property
-    def is_killed(self) -> bool:
-        return self.find_event("kill_call") is not None or self._has_queue_ended_clones
+    def find_attempt(self, event: Event) -> Attempt | None:
+        """Returns the attempt that has recorded `event`."""
+        identity = (event.get("member"), event.get("attempt"))
+        return next((a for a in self.attempts if (a.clone_id, a.number) == identity), None)
+
+    def get_last_running_time(self, start: Event) -> float:
+        """Returns the last time at which the process of `start` was certainly a running attempt."""
+        attempt = self.find_attempt(start)
+        end_time = attempt.end_time - TIME_RESOLUTION_SECONDS if attempt else start["time"]
+        return float(min(end_time, self._events_by_process[start["process"]][-1]["time"]))
 
     @cached_property
-    def _has_queue_ended_clones(self) -> bool:
-        """Whether clones of a standalone queue may have outlived it by QUEUE_EXIT_SECONDS."""
-        close = self.find_event("task_close_call")
-        if not (self.call["is_ordered"] and close and self.find_event("task_output", result=0)):
-            return False
-        join = self.find_event("join")
-        return not join or join["time"] - close["time"] >= QUEUE_EXIT_SECONDS
-
-    def is_abort_error(self, call: Event) -> bool:
-        """Whether `call` reports that a kill or the timeout has ended an elastic fork's wait."""
-        if not self.is_elastic or self.clone_ids or "the fork was aborted" not in call["error"]:
-            return False
-        timeout_seconds = self.call["queue_timeout_ms"] / 1000
-        return self.is_killed or bool(0 < timeout_seconds <= call["time"] - self.start_time)
-
-    def is_disturbed(self, hosts: Collection[str] | None = None, until: float = math.inf) -> bool:
-        """Whether a fault on one of `hosts` (default: any host) overlapped the fork."""
-        return self.history.has_fault(self.start_time, min(until, self.end_time), hosts)
-
-    def is_parent_disturbed(self, until: float = math.inf) -> bool:
-        """Whether a fault hit the store or a host that the parent's pages depend on."""
-        parent_host = self.history.host_by_machine.get(self.call["machine"])
-        if parent_host is None or self.call.get("is_nested"):
-            return self.is_disturbed(until=until)
-        return self.is_disturbed((parent_host, *STORE_HOSTS), until)
+    def _events_by_process(self) -> dict[int, list[Event]]:
+        return group_events(self.events, "process")
 
 
 class Job:
@@ -174,14 +176,15 @@ class Job:
             for start in history.find_events("job_start", job=job)
         ]
         fork_ids = {fork.fork_id for fork in history.forks if fork.call["job"] == name}
-        audits = history.find_events("inspect", is_audit=True, status=0)
-        self.reports: list[Event] = [
-            report
-            for report in (audit["report"] for audit in audits)
+        self.inspections: list[Event] = [
+            inspection
+            for inspection in history.find_events("inspect", status=0)
+            for report in [inspection["report"]]
             if name in (report["label"].removesuffix(".bam"), *report["command"].split())
             or report["fork_id"] in fork_ids
             or report["fork_id"] in self.error
         ]
+        self.reports: list[Event] = [e["report"] for e in self.inspections if e["is_audit"]]
 
     @property
     def has_timed_out(self) -> bool:
@@ -197,6 +200,13 @@ class History(EventList):
         """`clock_error_seconds` bounds the difference between the clocks of any two hosts."""
         super().__init__(events)
         self.clock_error_seconds = clock_error_seconds
+        # The times of `flockfork inspect` are those of the daemons' clocks, with their offsets.
+        offsets = [abs(probe["max_offset"]) for probe in self.find_events("clock_offset")]
+        self.report_error_seconds: float = clock_error_seconds + max(offsets, default=0)
+        self.settings: Event = self.find_event("settings") or {}
+        # The time that the machine may add to a bound of the system, by scheduling a thread late.
+        self.slack_seconds: float = self.settings.get("slack_seconds", DEFAULT_SLACK_SECONDS)
+        self.faults = FaultLog(self.find_events("fault"), self.find_events("store_stall"))
         commands = [event for event in self.events if "fork" not in event]
         self.command_events = group_events(commands, "fork_id")
         self.forks = [Fork(self, group) for group in group_events(self.events, "fork").values()]
@@ -204,22 +214,6 @@ class History(EventList):
     def is_before(self, earlier_time: float, later_time: float) -> bool:
         """Whether the order of two times on different hosts is certain."""
         return earlier_time + self.clock_error_seconds < later_time
-
-    def has_fault(
-        self, start_time: float, end_time: float, hosts: Collection[str] | None = None
-    ) -> bool:
-        return bool(self.list_faults(start_time, end_time, hosts))
-
-    def list_faults(
-        self, start_time: float, end_time: float, hosts: Collection[str] | None = None
-    ) -> list[Event]:
-        return [
-            fault
-            for fault in self.find_events("fault")
-            if fault["start_time"] < end_time
-            and start_time < fault["end_time"] + RECOVERY_SECONDS
-            and (hosts is None or fault["host"] in (ANY_HOST, *hosts))
-        ]
 
     @cached_property
     def jobs(self) -> list[Job]:
@@ -230,7 +224,7 @@ class History(EventList):
         """Maps the machine IDs that guests measure to the host names that Flockfork reports."""
         machines = {e["process"]: e["machine"] for e in self.find_events("member_start")}
         return {
-            machines[event["process"]]: event["host"]
+            machines[event["process"]]: get_node_name(event["host"])
             for event in self.find_events("get_member", result=0)
             if (event["subject"], event["subject_attempt"]) == (event["member"], event["attempt"])
         }

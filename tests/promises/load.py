@@ -14,6 +14,7 @@ from promises.client import LIVENESS_SECONDS, Client
 from promises.history import SINGLE_JOB_USER_IDS, read_file_events
 from promises.map_scenarios import (
     RESIDENT_COMMAND,
+    MapScenario,
     draw_map_scenario,
     draw_resident_scenario,
     draw_sort_scenario,
@@ -43,7 +44,7 @@ def run_load(
     """
     stop_event = threading.Event()
 
-    def run_resident_jobs(name: str, parent_host: str | None, uid: int = 0) -> None:
+    def run_resident_jobs(name: str, parent_host: str | None, uid: int) -> None:
         command = (*RESIDENT_COMMAND, limits.format_task_seconds())
         with client.serve_parent(name, command, parent_host, uid) as is_serving:
 
@@ -54,14 +55,20 @@ def run_load(
                     return
                 if limits.backlog_hosts:
                     request = draw_request(generator, limits.backlog_hosts, limits.max_clone_count)
-                    request = replace(request, uid=uid)
-                    client.record_request(job, "resident", request, parent_name=name)
-                    scenario = scenario.apply_request(request)
-                client.run_map_job(job, scenario, generator.choice(hosts))
+                else:
+                    request = scenario.get_request()
+                request = replace(request, uid=uid)
+                client.record_request(job, "resident", request, parent_name=name)
+                client.run_map_job(job, scenario.apply_request(request), generator.choice(hosts))
 
             jobs = [f"{name}-{index}" for index in range(JOBS_PER_RESIDENT_PARENT)]
             with ThreadPoolExecutor(2) as job_executor:
                 list(job_executor.map(run_job, jobs))
+
+    def run_map_job(job: str, scenario: MapScenario, host: str | None, uid: int) -> None:
+        request = replace(scenario.get_request(), uid=uid)
+        client.record_request(job, "sort" if scenario.is_bam else "map", request)
+        client.run_map_job(job, scenario.apply_request(request), host)
 
     def run_jobs(worker_index: int) -> None:
         worker_seed = f"{seed}-{worker_index}"
@@ -71,6 +78,7 @@ def run_load(
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
+            map_uid = random.Random(job).choice(USER_IDS)
             if limits.backlog_hosts:
                 request = draw_request(generator, limits.backlog_hosts, limits.max_clone_count)
                 interface = BACKLOG_INTERFACES[(worker_index + job_index) % len(BACKLOG_INTERFACES)]
@@ -79,11 +87,13 @@ def run_load(
                 else:
                     JOB_RUNNERS[interface](BacklogJob(client, job, host, request, limits))
             elif limits.map_kind == "sort":
-                client.run_map_job(job, draw_sort_scenario(generator, limits.max_clone_count), host)
+                scenario = draw_sort_scenario(generator, limits.max_clone_count)
+                run_map_job(job, scenario, host, map_uid)
             elif limits.map_kind == "resident":
-                run_resident_jobs(job, host)
+                run_resident_jobs(job, host, map_uid)
             elif generator.random() < MAP_JOB_PROBABILITY:
-                client.run_map_job(job, draw_map_scenario(generator, limits.max_clone_count), host)
+                scenario = draw_map_scenario(generator, limits.max_clone_count)
+                run_map_job(job, scenario, host, map_uid)
             else:
                 client.run_job(job, scenarios.draw_scenario(), host, _draw_user_id(generator))
             if generator.random() < 0.3:

@@ -18,12 +18,15 @@ from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_pat
 
 from promises import faults, resources
 from promises.client import LIVENESS_SECONDS, Client, stage_installation, stage_workload
+from promises.fault_injection import apply_schedule
+from promises.fault_log import STORE_HOSTS
 from promises.faults import FaultSchedule
-from promises.history import STORE_HOSTS, Event, History, read_events
+from promises.history import Event, History, read_events
 from promises.load import run_load
 from promises.repeat_scenarios import RepeatScenarioGenerator
 from promises.requests import FULL_POOL_SETTINGS
 from promises.scenarios import ScenarioGenerator, ScenarioLimits
+from promises.store_probe import run_store_probe
 from promises.task_scenarios import TaskScenarioGenerator
 
 # The jobs and the fault schedules of each kind of episode.
@@ -32,6 +35,9 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "rapid": (ScenarioGenerator, [FaultSchedule.add_rapid_faults]),
     "partial": (ScenarioGenerator, [FaultSchedule.add_partial_faults]),
+    "compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
+    "drains": (ScenarioGenerator, [FaultSchedule.add_rolling_drains]),
+    "replacements": (ScenarioGenerator, [FaultSchedule.add_replacements]),
     "repeat-faultless": (RepeatScenarioGenerator, []),
     "repeat-partial": (RepeatScenarioGenerator, [FaultSchedule.add_partial_faults]),
     "repeat-mixed": (RepeatScenarioGenerator, [FaultSchedule.add_mixed_faults]),
@@ -40,6 +46,7 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "resident-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "sort-faultless": (ScenarioGenerator, []),
     "sort-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "sort-compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
     "tasks-faultless": (TaskScenarioGenerator, []),
     "tasks-mixed": (
         TaskScenarioGenerator,
@@ -48,6 +55,8 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     # These need LocalOptions.has_backlog.
     "backlog-faultless": (ScenarioGenerator, []),
     "backlog-workers": (ScenarioGenerator, [FaultSchedule.add_worker_faults]),
+    "backlog-compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
+    "backlog-drains": (ScenarioGenerator, [FaultSchedule.add_rolling_drains]),
     "backlog-partial": (
         ScenarioGenerator,
         [FaultSchedule.add_partial_faults, FaultSchedule.add_evaluator_faults],
@@ -58,6 +67,7 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     ),
 }
 MIN_DISK_MIB = 256
+DISK_AUDIT_SECONDS = 420.0  # The audit deletes at an age of 2 minutes, and runs every 5 minutes.
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
 RESTART_TIMEOUT_SECONDS = 20  # Above MAX_FAULT_SECONDS, so that a restart can outwait a fault.
 
@@ -71,6 +81,9 @@ class LocalOptions:
     episode_seconds: float = 30.0
     mtu: int = 1500  # A page then spans several datagrams.
     has_backlog: bool = False  # Selects small hosts, and the jobs of backlog.py.
+    slack_seconds: float = 0.5  # See History.slack_seconds.
+    # Ages leftover files and restarts their daemon, instead of waiting DISK_AUDIT_SECONDS.
+    accelerates_disk_audit: bool = False
     settings: Mapping[str, object] = field(default_factory=dict)  # Override those of the check.
 
 
@@ -102,11 +115,15 @@ class LocalCheck:
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
         elif profile.startswith(("resident", "sort")):
             limits = replace(limits, map_kind=profile.partition("-")[0])
-        client.record_event("settings", **_get_settings(options))
-        end_time = time.monotonic() + options.episode_seconds
+        settings = _get_settings(options)
+        client.record_event("settings", slack_seconds=options.slack_seconds, **settings)
         try:
-            with run_load(client, seed, self._hosts, limits, options.job_count, generator_type):
-                faults.apply_schedule(client, schedule.faults)
+            with (
+                run_store_probe(self._pool, directory),
+                run_load(client, seed, self._hosts, limits, options.job_count, generator_type),
+            ):
+                end_time = time.monotonic() + options.episode_seconds
+                apply_schedule(client, schedule.faults)
                 time.sleep(max(0, end_time - time.monotonic()))
             if self._wait_for_recovery(client):
                 self._audit_pool(client)
@@ -138,11 +155,12 @@ class LocalCheck:
         self._record_leaks(client)
         # Unlike the audit's reports, these follow the exit of every clone.
         reports = {fork_id: self._pool.read_json("inspect", fork_id) for fork_id in fork_ids}
-        if reports and not any(self._find_fork_files(reports).values()):
+        history = History(read_events(client.history_directory))
+        if reports and not any(self._find_fork_files(reports, history).values()):
             raise FileNotFoundError(f"no data directory has a file of {len(reports)} forks")
         self._record_missing_replicas(client, reports)
         client.remove_forks(fork_ids)
-        self._record_leaked_files(client, reports)
+        self._record_leaked_files(client, lambda: self._find_fork_files(reports, history))
         self._probe_capacity(client)
 
     def _get_data_directories(self) -> dict[str, Path]:
@@ -153,13 +171,15 @@ class LocalCheck:
             for host in self._hosts
         }
 
-    def _find_fork_files(self, reports: Mapping[str, Event]) -> dict[str, list[str]]:
+    def _find_fork_files(
+        self, reports: Mapping[str, Event], history: History
+    ) -> dict[str, list[str]]:
         """Maps each host to the files that the removal of the forks in `reports` must delete."""
         return {
             host: [
                 path
                 for path in resources.find_fork_files(directory, reports.keys())
-                if not resources.is_undecided_replica(path, reports)
+                if not resources.is_undecided_replica(path, reports, history)
             ]
             for host, directory in self._get_data_directories().items()
         }
@@ -186,22 +206,24 @@ class LocalCheck:
         except TimeoutError:
             client.record_event("recovery_failure", forks_with_missing_replicas=incomplete_reports)
 
-    def _record_leaked_files(self, client: Client, reports: Mapping[str, Event]) -> None:
-        """A file that no record named is left to the disk audit, which this brings forward."""
-        for host, paths in self._find_fork_files(reports).items():
-            if not paths:
-                continue
-            client.record_event("orphan_files", paths=paths)
-            for path in paths:
-                with contextlib.suppress(FileNotFoundError):
-                    os.utime(path, (0, 0))
-            self._pool.inject_fault(host, "restart")
+    def _record_leaked_files(
+        self, client: Client, find_files: Callable[[], dict[str, list[str]]]
+    ) -> None:
+        """A file that no record named is left to the daemon's periodic disk audit."""
+        is_accelerated = self._options.accelerates_disk_audit
+        for host, paths in find_files().items():
+            if paths:
+                client.record_event("orphan_files", paths=paths)
+            if paths and is_accelerated:
+                for path in paths:
+                    with contextlib.suppress(FileNotFoundError):
+                        os.utime(path, (0, 0))
+                self._pool.inject_fault(host, "restart")
+        timeout_seconds = resources.CLEANUP_SECONDS + (0 if is_accelerated else DISK_AUDIT_SECONDS)
         try:
-            wait_until(
-                lambda: not any(self._find_fork_files(reports).values()), resources.CLEANUP_SECONDS
-            )
+            wait_until(lambda: not any(find_files().values()), timeout_seconds)
         except TimeoutError:
-            client.record_event("leak", paths=self._find_fork_files(reports))
+            client.record_event("leak", paths=find_files())
 
     def _record_leaks(self, client: Client) -> None:
         pids = self._get_daemon_pids()
@@ -250,9 +272,7 @@ def start_local_check(options: LocalOptions) -> Iterator[LocalCheck]:
         directory = Path(name)
         workload = get_guest_path("promise_workload")
         workload = stage_workload(workload, BUILD_DIRECTORY / "lib", directory)
-        flockfork = FLOCKFORK_PATH
-        if options.has_backlog:  # Other users then run the command.
-            flockfork = stage_installation(BUILD_DIRECTORY, directory)
+        flockfork = stage_installation(BUILD_DIRECTORY, directory)  # Other users run it too.
         os.mkdir(directory / "pool", 0o755)
         pool = LocalPool(directory / "pool")
         try:

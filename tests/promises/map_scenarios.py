@@ -54,6 +54,11 @@ class MapScenario:
     is_bam: bool = False  # expected_output then has its records as SAM.
     uid: int = 0
 
+    def get_request(self) -> Request:
+        """Returns the request of a job that states only its number of clones."""
+        (option,) = (option for option in self.options if option.startswith("--clones="))
+        return Request(self.uid, clone_count=int(option.removeprefix("--clones=")))
+
     def apply_request(self, request: Request) -> "MapScenario":
         options = [option for option in self.options if not option.startswith("--clones=")]
         return replace(self, options=options + request.format_map_options(), uid=request.uid)

@@ -17,10 +17,10 @@ class Request:
 
     uid: int
     clone_count: int
-    core_count: int
-    memory_mib: int
-    clone_hosts: tuple[str, ...]
-    queue_timeout_seconds: int
+    core_count: int = 0
+    memory_mib: int = 0
+    clone_hosts: tuple[str, ...] = ()
+    queue_timeout_seconds: int = 0
 
     def format_map_options(self) -> list[str]:
         values = {

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 from promises.client import Client
-from promises.history import Event
+from promises.history import Event, History, get_node_name, parse_end_time, parse_time
 
 CLEANUP_SECONDS = 60.0
 POLL_SECONDS = 0.5
@@ -86,14 +86,18 @@ def find_fork_files(data_directory: Path, fork_ids: Collection[str]) -> list[str
     return [path for path in paths if any(fork_id in path for fork_id in fork_ids)]
 
 
-def is_undecided_replica(path: str, reports: Mapping[str, Event]) -> bool:
+def is_undecided_replica(path: str, reports: Mapping[str, Event], history: History) -> bool:
     """Whether `path` is a quarantined replica that etcd can neither confirm nor rule out."""
     if not (match := re.search(r"/quarantine/([^/]+)/result-(\d+)-[0-9a-f]+$", path)):
         return False
-    member = reports[match[1]]["members"][int(match[2]) - 1]
+    report = reports[match[1]]
+    member = report["members"][int(match[2]) - 1]
     # Only the host of the last attempt records these counters, in its report of the exit.
     has_exit_report = member["paging"]["received_bytes"] + member["paging"]["reused_bytes"] > 0
-    return member["result"] is None and not has_exit_report
+    times = (parse_time(report["created_at"]), parse_end_time(report["finished_at"]))
+    hosts = [get_node_name(attempt["host"]) for attempt in (member, *member["earlier_attempts"])]
+    has_fault = bool(history.faults.list_faults(*times, hosts))
+    return member["result"] is None and not has_exit_report and has_fault
 
 
 def list_replicas(report: Event) -> Iterator[tuple[str, str]]:

@@ -1,11 +1,13 @@
 """What a history covered, and how long recovery took."""
 
 import errno
+import math
 import statistics
 from collections import Counter
 from collections.abc import Iterator
 
 from promises.history import Fork, History, group_events, parse_time
+from promises.rules.excuses import has_external_cause, list_parent_faults
 
 PAGE_SIZE = 4096
 
@@ -23,6 +25,11 @@ def count_coverage(history: History) -> Counter[str]:
                 member["paging"]["reused_bytes"] // PAGE_SIZE for member in fork.audit["members"]
             )
         counts["forks without standby"] += bool(fork.fork_id and not fork.call["has_standby"])
+        counts["attempts that only a standby could save"] += sum(
+            bool(list_parent_faults(fork, attempt.end_time))
+            and not has_external_cause(fork, attempt)
+            for attempt in fork.attempts
+        )
         counts["restarts"] += len(fork.attempts) - len(fork.final_attempts)
         counts.update(f"clones {attempt.state}" for attempt in fork.final_attempts.values())
     counts["pages verified"] = sum(scan["page_count"] for scan in history.find_events("scan"))
@@ -36,6 +43,8 @@ def count_coverage(history: History) -> Counter[str]:
     offers = group_events(history.find_events("task_complete_call"), "fork", "task_id")
     counts["tasks with racing outputs"] = sum(len(calls) > 1 for calls in offers.values())
     counts["orphan files"] = sum(len(e["paths"]) for e in history.find_events("orphan_files"))
+    counts["replaced hosts"] = len(history.find_events("host_absence"))
+    counts["etcd outages"] = len(history.faults.list_faults(0, math.inf, hosts=()))
     counts["drains"] = len(history.find_events("drain"))
     counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
     counts.update("map failed" if job["status"] else "map ok" for job in history.find_events("map"))

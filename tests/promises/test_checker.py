@@ -12,6 +12,7 @@ from promises.rules import find_violations
 
 PAGE_COUNT = 512
 PERMANENT_FAULT = {"kind": "fault", "time": 0, "host": "all", "start_time": 0, "end_time": math.inf}
+PERMANENT_FAULT |= {"action": "external"}
 SCENARIO = {
     "image": {"page_count": PAGE_COUNT, "family": 1},
     "file_size": 10_000,
@@ -143,7 +144,7 @@ def test_clone_beyond_the_admission_limit_is_caught(correct_events, max_clone_co
 def test_clone_on_a_draining_host_is_caught(correct_events, start_time, is_violation):
     host = History(correct_events).forks[0].attempts[0].host
     drain = {"kind": "drain", "time": 0, "host": host, "start_time": start_time}
-    events = [drain | {"end_time": math.inf}, *correct_events]
+    events = [drain | {"call_time": 0, "is_confirmed": True, "end_time": math.inf}, *correct_events]
     assert ("check_drained_hosts" in get_violated_rules(events)) == is_violation
 
 
@@ -163,18 +164,6 @@ def test_map_output_is_complete_or_unchanged(status, digest, is_violation):
     job = {"kind": "map", "call_time": 1, "time": 2, "status": status, "digest": digest}
     job |= {"expected_digest": "new", "failure_digest": "old"}
     assert ("check_map_output" in get_violated_rules([PERMANENT_FAULT, job])) == is_violation
-
-
-@pytest.mark.parametrize(
-    "host, drain_end_time, is_violation",
-    [("host0", 3, False), ("host1", 3, True), ("host0", 0.5, True)],
-)
-def test_drain_excuses_only_the_refusal_of_its_own_host(host, drain_end_time, is_violation):
-    job = {"kind": "map", "job": "job", "call_time": 1, "time": 2, "status": 1, "digest": "old"}
-    job |= {"expected_digest": "new", "failure_digest": "old"}
-    job_exit = job | {"kind": "job_exit", "error": "host host0 is draining and starts no new fork"}
-    drain = {"kind": "drain", "host": host, "call_time": 0, "time": drain_end_time}
-    assert ("check_map_output" in get_violated_rules([job, job_exit, drain])) == is_violation
 
 
 def test_measured_clock_offset_is_removed(tmp_path):

@@ -47,9 +47,11 @@ def describe_job(job, hosts=("a",), times=(0, 0), status=0, error="", **request)
         datetime.fromtimestamp(seconds, UTC).isoformat() for seconds in (*times, 100)
     )
     member = {"state": "succeeded", "started_at": admitted_at, "ended_at": ended_at}
+    member |= {"failure_reason": ""}
     report = {"fork_id": f"fork-{job}", "label": job, "command": "", "state": "succeeded"}
     report |= {"owner_uid": 0, "created_at": created_at, "admitted_at": admitted_at}
     report |= {"parent_host": "submitter", "memory_servers": [], "filling_standbys": []}
+    report |= {"phase": "finished", "finished_at": ended_at}
     report["members"] = [
         member | {"clone_id": clone_id, "host": host, "earlier_attempts": []}
         for clone_id, host in enumerate(hosts, start=1)
@@ -62,7 +64,7 @@ def describe_job(job, hosts=("a",), times=(0, 0), status=0, error="", **request)
         {"kind": "job_start", "job": job, "host": "submitter"},
         {"kind": "job_exit", "job": job, "status": status, "error": error},
         {"kind": "map", "job": job, "status": status, "call_time": 0, "time": 100, **digests},
-        {"kind": "inspect", "is_audit": True, "status": 0, "report": report},
+        {"kind": "inspect", "is_audit": True, "status": 0, "time": 101, "report": report},
     ]
 
 

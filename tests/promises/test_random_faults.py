@@ -2,7 +2,7 @@
 
 import pytest
 
-from promises.history import History, read_events
+from promises.history import DEFAULT_SLACK_SECONDS, History, read_events
 from promises.local_check import LocalOptions, start_local_check
 from promises.rules import find_violations
 from promises.summary import count_coverage
@@ -10,6 +10,8 @@ from promises.summary import count_coverage
 
 def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides):
     sizes = {"host_count": 6, "job_count": 3, "episode_seconds": 15}
+    # Other tests load the machine, and the suite cannot wait for the periodic disk audit.
+    sizes |= {"slack_seconds": DEFAULT_SLACK_SECONDS, "accelerates_disk_audit": True}
     options = LocalOptions(transport, max_image_mib=max_image_mib, **(sizes | overrides))
     with start_local_check(options) as check:
         history = check.run_episode(f"1-{transport}", profile, tmp_path)

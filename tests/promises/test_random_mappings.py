@@ -10,7 +10,8 @@ import pytest
 
 pytestmark = pytest.mark.emulated
 
-SEED_COUNT = int(os.environ.get("FLOCKFORK_SEED_COUNT", 3))
+DEFAULT_SEED_COUNT = 3 if "FLOCKFORK_EMULATED" in os.environ else 10
+SEED_COUNT = int(os.environ.get("FLOCKFORK_SEED_COUNT", DEFAULT_SEED_COUNT))
 FILE_BYTES = 32 << 20
 # Only the clone's own faults fetch pages.
 SETTINGS = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
@@ -34,4 +35,7 @@ def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind, 
         result = run_program(seed, 2)
         assert result.returncode == 0, f"seed {seed}: {result.stderr}"
         result = run_program(seed, 1, "idle-thread")
-        assert result.returncode == 0 or "threads remapped" in result.stderr, (seed, result.stderr)
+        if "the kernel did not report in which order" in result.stderr:
+            # docs/paging.md permits this beside an idle thread only after MREMAP_DONTUNMAP.
+            result = run_program(seed, 1, "idle-thread", "no-dontunmap")
+        assert result.returncode == 0, f"seed {seed}: {result.stderr}"

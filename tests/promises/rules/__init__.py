@@ -1,7 +1,7 @@
 """The promises as rules over a history.
 
 A rule yields the evidence of each violation, and its docstring states the promise. Faults never
-excuse a wrong answer. They excuse only errors and delays, and only in the forks that they overlap.
+excuse a wrong answer. They excuse only errors and delays, and only as excuses.py permits.
 """
 
 import json
@@ -10,11 +10,21 @@ from dataclasses import dataclass
 from typing import Any
 
 from promises.history import History
-from promises.rules import lifecycle, membership, messages, pages, pool, queue, results, tasks
+from promises.rules import (
+    errors,
+    lifecycle,
+    membership,
+    messages,
+    pages,
+    pool,
+    queue,
+    results,
+    tasks,
+)
 
 FORK_RULES = [
     rule
-    for module in (pages, membership, lifecycle, messages, results, tasks)
+    for module in (pages, membership, lifecycle, errors, messages, results, tasks)
     for rule in module.RULES
 ]
 

@@ -5,23 +5,14 @@ import itertools
 from collections.abc import Iterator
 
 from promises.history import Attempt, Event, Fork, group_events
-
-# The errors that flockfork.h allows in a pool without faults.
-PERMITTED_ERRORS = {
-    "barrier": (errno.EHOSTDOWN,),
-    "clone_list": (),
-    "commit": (errno.EALREADY,),
-    "get_member": (),
-    "join": (),
-    "kill": (),
-    "read_result": (errno.ENOENT,),
-    "receive": (errno.ETIMEDOUT,),
-    "send": (errno.EHOSTDOWN,),
-    "task_claim": (),
-    "task_end": (),
-    "task_output": (errno.ECANCELED,),
-    "task_submit": (),
-}
+from promises.rules.excuses import (
+    get_attempt_limit,
+    has_external_cause,
+    list_parent_faults,
+    may_be_killed,
+    may_lack_pages,
+    may_lose_outcome,
+)
 
 
 def _get_observations(fork: Fork) -> list[Event]:
@@ -49,7 +40,9 @@ def _has_waited_until_queue_end(fork: Fork, attempt: Attempt) -> bool:
     """Whether `attempt` is an elastic fork's restart that found no host while tasks remained."""
     queue_end = fork.find_event("task_close_call") or fork.find_event("planned_exit", member=0)
     is_waiting = fork.is_elastic and attempt.number > 1 and not attempt.host
-    return bool(is_waiting and queue_end and "task queue" in attempt.failure_reason)
+    end_time = attempt.end_time + fork.history.report_error_seconds
+    has_ended = (queue_end and queue_end["time"] <= end_time) or list_parent_faults(fork, end_time)
+    return bool(is_waiting and has_ended and "task queue" in attempt.failure_reason)
 
 
 def check_final_states(fork: Fork) -> Iterator[object]:
@@ -93,11 +86,9 @@ def check_failure_has_cause(fork: Fork) -> Iterator[object]:
             continue
         planned_exit = _find_exit(fork, attempt)
         has_cause = (
-            fork.is_killed
+            (planned_exit is not None and planned_exit["status"] != 0)
             or _has_waited_until_queue_end(fork, attempt)
-            or (planned_exit is not None and planned_exit["status"] != 0)
-            or fork.is_parent_disturbed()
-            or fork.is_disturbed([attempt.host])
+            or has_external_cause(fork, attempt)
         )
         if not has_cause or not attempt.failure_reason:
             yield attempt
@@ -107,10 +98,13 @@ def check_restarts(fork: Fork) -> Iterator[object]:
     """While its pages exist, a clone fails only after max_attempts attempts."""
     for attempt in fork.final_attempts.values():
         has_attempts_left = attempt.state == "failed" and attempt.number < fork.max_attempts
-        is_ended = fork.is_killed or _has_waited_until_queue_end(fork, attempt)
-        if has_attempts_left and not is_ended and not fork.is_parent_disturbed():
+        if has_attempts_left and not (
+            may_be_killed(fork, attempt)
+            or _has_waited_until_queue_end(fork, attempt)
+            or may_lack_pages(fork, attempt)
+        ):
             yield attempt
-        if attempt.number > fork.get_attempt_limit(attempt.clone_id):
+        if attempt.number > get_attempt_limit(fork, attempt.clone_id):
             yield attempt
 
 
@@ -142,7 +136,9 @@ def check_commands(fork: Fork) -> Iterator[object]:
     is_closed = fork.find_event("task_close_call")
     if is_closed and fork.call["is_ordered"] and not fork.call["stdout_is_result"]:
         task_verdict = not fork.find_event("task_output", result=-errno.ECANCELED)
-        if fork.is_parent_disturbed():  # The queue may have ended before it recorded its outcome.
+        last_call = (fork.find_events("task_output") or [is_closed])[-1]
+        times = (last_call.get("call_time", last_call["time"]), last_call["time"])
+        if may_lose_outcome(fork.history, fork.parent_host, *times):
             verdicts.add(task_verdict)
         elif fork.find_event("task_output", result=0):
             verdicts = {task_verdict}
@@ -155,23 +151,6 @@ def check_commands(fork: Fork) -> Iterator[object]:
             yield wait, fork.audit
 
 
-def check_errors(fork: Fork) -> Iterator[object]:
-    """Invalid calls are refused, and without a fault each call gives a documented result."""
-    for call in fork.find_events("contract"):
-        is_excused = call["result"] < 0 and fork.is_disturbed(until=call["time"])
-        if call["result"] != call["expected"] and not is_excused:
-            yield call
-    for kind, permitted_errors in PERMITTED_ERRORS.items():
-        for call in fork.find_events(kind):
-            if call["result"] >= 0 or fork.is_abort_error(call):
-                continue
-            is_excused = fork.is_disturbed(until=call["time"]) or (
-                fork.is_killed and call["member"] != 0
-            )
-            if not call["error"] or not (is_excused or -call["result"] in permitted_errors):
-                yield call
-
-
 RULES = (
     check_final_states,
     check_monotonic_states,
@@ -181,5 +160,4 @@ RULES = (
     check_join,
     check_kill,
     check_commands,
-    check_errors,
 )

@@ -1,14 +1,11 @@
-"""P2: the outcome of ff_fork, and who runs where."""
+"""P2: the clone list, and who runs where."""
 
-import errno
 import itertools
 from collections import Counter
 from collections.abc import Iterator
 
 from promises.history import Fork, group_events
-
-DEFAULT_TIMEOUT_MS = 5000
-SCHEDULING_SLACK_SECONDS = 2.0
+from promises.rules.excuses import get_attempt_limit, has_external_cause
 
 
 def check_failed_fork(fork: Fork) -> Iterator[object]:
@@ -20,24 +17,6 @@ def check_failed_fork(fork: Fork) -> Iterator[object]:
         yield outcome, clone_events[0]
 
 
-def check_fork_outcome(fork: Fork) -> Iterator[object]:
-    """ff_fork keeps its timeout, and without a fault it fails only for lack of room."""
-    for outcome in fork.find_events("fork"):
-        timeout_seconds = (fork.call["timeout_ms"] or DEFAULT_TIMEOUT_MS) / 1000
-        duration_seconds = outcome["time"] - outcome["call_time"]
-        is_late = duration_seconds > timeout_seconds + SCHEDULING_SLACK_SECONDS
-        if is_late and not fork.is_parent_disturbed(until=outcome["time"]):
-            yield outcome
-        has_expired = duration_seconds >= timeout_seconds / 2
-        is_short_timeout = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
-        if outcome["result"] == -errno.ETIMEDOUT and is_short_timeout and has_expired:
-            continue
-        if outcome["result"] not in (0, -errno.EAGAIN) and not fork.is_disturbed(
-            until=outcome["time"]
-        ):
-            yield outcome
-
-
 def check_clone_list(fork: Fork) -> Iterator[object]:
     """P2: all members and the command line have the same list, 1 to N, of a permitted length."""
     if fork.is_elastic:
@@ -47,11 +26,14 @@ def check_clone_list(fork: Fork) -> Iterator[object]:
     min_count = fork.call["min_clone_count"] or fork.call["clone_count"]
     if fork.fork_id and not min_count <= clone_count <= fork.call["clone_count"]:
         yield fork.call, fork.clone_ids
-    for start in fork.find_events("member_start"):
+    starts = fork.find_events("member_start")
+    for start in starts:
         if (start["fork_id"], start["clone_ids"]) != (fork.fork_id, expected_ids):
             yield start
     for inspection in fork.find_events("inspect", status=0):
-        if [member["clone_id"] for member in inspection["report"]["members"]] != expected_ids:
+        clone_ids = [member["clone_id"] for member in inspection["report"]["members"]]
+        is_committed = any(start["time"] < inspection["call_time"] for start in starts)
+        if clone_ids != expected_ids and (clone_ids or is_committed):
             yield inspection
 
 
@@ -87,7 +69,7 @@ def check_unique_ids(fork: Fork) -> Iterator[object]:
         if len(starts) > 1:
             yield starts
     for start in fork.clone_starts:
-        attempt_limit = fork.get_attempt_limit(start["member"])
+        attempt_limit = get_attempt_limit(fork, start["member"])
         if start["member"] not in fork.clone_ids or not 1 <= start["attempt"] <= attempt_limit:
             yield start
 
@@ -122,11 +104,9 @@ def check_only_listed_clones_run(fork: Fork) -> Iterator[object]:
 
 def check_listed_clones_run(fork: Fork) -> Iterator[object]:
     """P2: every listed clone returns from ff_fork, unless a fault or a kill prevents it."""
-    if fork.is_killed or fork.is_parent_disturbed():
-        return
     for attempt in fork.attempts:
         start = fork.find_event("member_start", member=attempt.clone_id, attempt=attempt.number)
-        if attempt.number == 1 and not start and not fork.is_disturbed([attempt.host]):
+        if attempt.host and not start and not has_external_cause(fork, attempt):
             yield attempt
 
 
@@ -135,29 +115,13 @@ def check_placement(fork: Fork) -> Iterator[object]:
     yield from (start for start in fork.clone_starts if start["machine"] == fork.call["machine"])
     for starts in group_events(fork.clone_starts, "machine").values():
         for earlier, later in itertools.combinations(starts, 2):
-            # Once a clone has begun to commit, it may be final and its host free for a sibling.
-            commit = fork.find_event("commit_call", process=earlier["process"])
             is_first = earlier["attempt"] == later["attempt"] == 1 and not fork.is_elastic
-            if is_first or (commit and later["time"] < commit["time"]):
+            if is_first or later["time"] < min(map(fork.get_last_running_time, (earlier, later))):
                 yield earlier, later
-
-
-def check_drained_hosts(fork: Fork) -> Iterator[object]:
-    """A call of ff_fork that lies within a host's drain starts no clone on that host."""
-    outcome = fork.find_event("fork", result=0)
-    for drain in fork.history.find_events("drain"):
-        if outcome and drain["start_time"] < fork.start_time <= outcome["time"] < drain["end_time"]:
-            for attempt in fork.attempts:
-                # The clones of an elastic fork can start long after the call.
-                start = fork.find_event("member_start", member=attempt.clone_id)
-                is_later = fork.is_elastic and not (start and start["time"] < drain["end_time"])
-                if attempt.number == 1 and attempt.host == drain["host"] and not is_later:
-                    yield drain, attempt
 
 
 RULES = (
     check_failed_fork,
-    check_fork_outcome,
     check_clone_list,
     check_elastic_clone_list,
     check_unique_ids,
@@ -165,5 +129,4 @@ RULES = (
     check_only_listed_clones_run,
     check_listed_clones_run,
     check_placement,
-    check_drained_hosts,
 )

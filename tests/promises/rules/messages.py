@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Iterator
 
 from promises.history import Event, Fork, group_events
+from promises.rules.excuses import has_external_cause, list_parent_faults
 
 DELIVERY_SECONDS = 1.5  # Below the workload's receive timeout.
 
@@ -64,7 +65,11 @@ def check_message_delivery(fork: Fork) -> Iterator[object]:
     received_digests = {receipt["digest"] for receipt in _get_receipts(fork)}
     restarted_ids = {attempt.clone_id for attempt in fork.attempts if attempt.state == "failed"}
     for timeout in fork.find_events("receive", result=-errno.ETIMEDOUT, attempt=1):
-        if not fork.audit or fork.is_disturbed(until=timeout["time"]):
+        hosts = [attempt.host for attempt in fork.attempts]
+        if not fork.audit or list_parent_faults(fork, timeout["time"], hosts):
+            continue
+        # The daemon reads the sender's attempt from etcd before it delivers a message.
+        if fork.history.faults.is_store_delayed(timeout["call_time"], timeout["time"]):
             continue
         for send in fork.find_events("send", destination=timeout["member"], result=0):
             is_overdue = send["time"] + DELIVERY_SECONDS < timeout["time"]
@@ -89,7 +94,11 @@ def check_barrier_failure(fork: Fork) -> Iterator[object]:
             yield failure, success
         callers = fork.find_events("barrier_call", number=failure["number"])
         has_absent_member = {call["member"] for call in callers} != {0, *fork.clone_ids}
-        if not (has_absent_member or fork.is_killed or fork.is_disturbed(until=failure["time"])):
+        has_lost_member = list_parent_faults(fork, failure["time"]) or any(
+            attempt.state == "failed" and has_external_cause(fork, attempt)
+            for attempt in fork.attempts
+        )
+        if not (has_absent_member or has_lost_member):
             yield failure
 
 

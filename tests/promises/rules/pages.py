@@ -5,8 +5,11 @@ import signal
 from collections.abc import Iterator
 
 from promises.history import SINGLE_JOB_USER_IDS, Fork
+from promises.rules.errors import may_lack_hosts
+from promises.rules.excuses import has_external_cause
 
 CRASH_PATTERN = re.compile(r"SIG(SEGV|ILL|ABRT|BUS|FPE|TRAP)|signal (4|5|6|7|8|11)\b")
+MIN_SPARE_DELAY_SECONDS = 0.05  # A faster ff_fork has replaced no host by a spare.
 
 
 def check_page_contents(fork: Fork) -> Iterator[object]:
@@ -31,11 +34,9 @@ def check_fork_instant(fork: Fork) -> Iterator[object]:
 
 
 def check_file_contents(fork: Fork) -> Iterator[object]:
-    """P3: an inherited file never gives wrong bytes or a false end of file."""
+    """P3: an inherited file never gives wrong bytes, a false end of file or an error."""
     for read in fork.find_events("file_read"):
-        if read["errno"] == 0 and read["digest"] != read["expected_digest"]:
-            yield read
-        if read["errno"] != 0 and not fork.is_disturbed(until=read["time"]):
+        if read["errno"] != 0 or read["digest"] != read["expected_digest"]:
             yield read
 
 
@@ -51,7 +52,9 @@ def check_no_crash(fork: Fork) -> Iterator[object]:
         if CRASH_PATTERN.search(attempt.failure_reason) and not is_planned:
             yield attempt
     for child_exit in fork.find_events("child_exit"):
-        if child_exit["wait_status"] not in (0, signal.SIGKILL):
+        clone = fork.find_attempt(child_exit)
+        may_be_killed = not clone or has_external_cause(fork, clone)
+        if child_exit["wait_status"] not in (0, signal.SIGKILL if may_be_killed else 0):
             yield child_exit
 
 
@@ -59,12 +62,28 @@ def check_reuse_isolation(fork: Fork) -> Iterator[object]:
     """A host that has had no page of a user reuses none, although it has equal pages of others."""
     if not fork.audit or fork.call["uid"] not in SINGLE_JOB_USER_IDS:
         return
-    if fork.history.find_event("fork_call", uid=fork.call["uid"]) is fork.call:
-        for member in fork.audit["members"]:
+    if fork.history.find_event("fork_call", uid=fork.call["uid"]) is not fork.call:
+        return
+    outcome = fork.find_event("fork") or fork.events[-1]
+    servers = fork.audit["memory_servers"] + fork.audit["filling_standbys"]
+    for member in fork.audit["members"]:
+        attempt = fork.final_attempts[member["clone_id"]]
+        if attempt.number == 1:
             # A host that ff_fork restored twice has cached this user's pages of the first restore.
-            is_first_restore = member["host"] not in fork.audit["repeated_restore_hosts"]
-            if member["attempt"] == 1 and is_first_restore and member["paging"]["reused_bytes"] > 0:
-                yield member
+            is_listed = member["host"] in fork.audit["repeated_restore_hosts"]
+            has_had_pages = is_listed and may_lack_hosts(fork, outcome["time"])
+        else:
+            # No record names the hosts of nested forks' standbys, of spares or of former standbys.
+            has_had_pages = (
+                member["host"] in servers
+                or len(fork.attempts) > len(fork.final_attempts) + 1
+                or sum(other.host == attempt.host for other in fork.attempts) > 1
+                or len(fork.history.find_events("fork_call", uid=fork.call["uid"])) > 1
+                or outcome["time"] - fork.start_time > MIN_SPARE_DELAY_SECONDS
+                or may_lack_hosts(fork, attempt.end_time)
+            )
+        if member["paging"]["reused_bytes"] > 0 and not has_had_pages:
+            yield member
 
 
 def check_no_standby(fork: Fork) -> Iterator[object]:

@@ -1,9 +1,11 @@
 """The rules that concern whole jobs or the pool, and not one fork."""
 
+import math
 import signal
 from collections.abc import Iterator
 
-from promises.history import Event, History, group_events
+from promises.fault_log import HOST_KILL_KINDS
+from promises.history import Event, History, group_events, list_attempts
 
 KILLED_STATUSES = (-signal.SIGKILL, 128 + signal.SIGKILL)
 
@@ -32,32 +34,57 @@ def check_parents_survive(history: History) -> Iterator[object]:
     yield from history.find_events("workload_error")
     started_jobs = {event["job"] for event in history.find_events("fork_call")}
     for job_exit in history.find_events("job_exit"):
-        if job_exit["job"] in started_jobs and job_exit["status"] not in (0, *KILLED_STATUSES):
-            yield job_exit
+        if job_exit["job"] in started_jobs and job_exit["status"] != 0:
+            if job_exit["status"] not in KILLED_STATUSES or not _is_kill_planned(history, job_exit):
+                yield job_exit
+
+
+def _is_kill_planned(history: History, job_exit: Event) -> bool:
+    job = job_exit["job"]
+    start = history.find_events("job_start", job=job)[0]
+    times = (start["time"], job_exit["time"])
+    return bool(
+        history.find_event("planned_exit", job=job, member=0, status=-signal.SIGKILL)
+        or history.find_event("job_timeout", job=job)  # check_forks_end reports it.
+        or history.faults.has_fault_of_kind(*times, start["host"], HOST_KILL_KINDS)
+    )
 
 
 def check_map_output(history: History) -> Iterator[object]:
-    """P4: `flockfork map` exits 0 only with each task once and in order, and else by a fault."""
-    expired_jobs = {job.request["job"] for job in history.jobs if job.has_timed_out}
+    """P4: `flockfork map` exits 0 only with each task once and in order."""
     for job in history.find_events("map"):
         if job["status"] == 0 and job["digest"] != job["expected_digest"]:
             yield job
         elif job["digest"] not in (job["expected_digest"], job["failure_digest"]):
             yield "a failed job changed the existing file, or piped wrong bytes", job
-        if job["status"] != 0 and not history.has_fault(job["call_time"], job["time"]):
-            job_exit = history.find_events("job_exit", job=job["job"])[0]
-            is_refused = _is_refused_by_drain(history, job, job_exit["error"])
-            if not is_refused and job["job"] not in expired_jobs:
-                yield job, job_exit
 
 
-def _is_refused_by_drain(history: History, job: Event, error: str) -> bool:
-    return any(
-        f"host {drain['host']} is draining and starts no new fork" in error
-        and drain["call_time"] < job["time"]
-        and job["call_time"] < drain["time"]
-        for drain in history.find_events("drain")
-    )
+def check_drained_hosts(history: History) -> Iterator[object]:
+    """A draining host gets no clone or restart, and runs none once `drain` has returned."""
+    reports = [event["report"] for event in history.find_events("inspect", is_audit=True, status=0)]
+    attempts = [(report, attempt) for report in reports for attempt in list_attempts(report)]
+    for drain in history.find_events("drain", is_confirmed=True):
+        for report, attempt in attempts:
+            # A restart can get a host that was reserved for a sibling's, slightly earlier.
+            request_time = attempt.request_time - history.slack_seconds * (attempt.number > 1)
+            is_new = history.is_before(drain["start_time"], request_time)
+            has_outlasted = attempt.state == "succeeded" and attempt.end_time > drain.get(
+                "idle_time", math.inf
+            )
+            has_started = min(attempt.start_time, attempt.end_time) < drain["end_time"]
+            if attempt.host == drain["host"] and has_started and (is_new or has_outlasted):
+                yield drain, report["fork_id"], attempt
+
+
+def check_forgotten_hosts(history: History) -> Iterator[object]:
+    """No result counts a replica on a host that has been forgotten and replaced."""
+    for absence in history.find_events("host_absence"):
+        for inspection in history.find_events("inspect", status=0):
+            is_later = absence["start_time"] < inspection["call_time"]
+            if is_later and inspection["time"] < absence["time"]:
+                for member in inspection["report"]["members"]:
+                    if member["result"] and absence["host"] in member["result"]["replica_hosts"]:
+                        yield absence, inspection["report"]["fork_id"], member
 
 
 def check_admission(history: History) -> Iterator[object]:
@@ -90,6 +117,8 @@ RULES = (
     check_forks_end,
     check_parents_survive,
     check_map_output,
+    check_drained_hosts,
+    check_forgotten_hosts,
     check_admission,
     check_pool_recovers,
     check_no_leak,

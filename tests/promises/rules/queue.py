@@ -5,14 +5,28 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
-from promises.history import STORE_HOSTS, Event, History, Job, group_events, parse_time
+from promises.fault_log import ANY_HOST, DAEMON_RESTART_KINDS
+from promises.history import (
+    TIME_RESOLUTION_SECONDS,
+    Attempt,
+    Event,
+    Fork,
+    History,
+    Job,
+    group_events,
+    list_attempts,
+    parse_time,
+)
+from promises.rules.excuses import (
+    is_masked_by_standby,
+    is_refused_by_drain,
+    list_draining_hosts,
+    may_lose_outcome,
+)
 
 Item = TypeVar("Item")
 
-SCHEDULING_SLACK_SECONDS = 2.0
-# A job gives its daemon 15 s, in which the daemon must also register and capture.
-MAX_DAEMON_DOWNTIME_SECONDS = 10.0
-DAEMON_FAULT_KINDS = ("kill-daemon", "restart")
+MAX_DAEMON_DOWNTIME_SECONDS = 15.0
 
 
 def find_overlaps(
@@ -26,21 +40,35 @@ def find_overlaps(
         yield [item for _, item in active]
 
 
-def _list_successful_attempts(job: Job) -> Iterator[Event]:
-    """A failed attempt's recorded end can be much later than the end of its process."""
-    for report in job.reports:
-        for member in report["members"]:
-            if member["state"] == "succeeded" and member["started_at"] and member["ended_at"]:
-                fields = {key: member[key] for key in ("host", "started_at", "ended_at")}
-                yield job.request | fields | {"fork_id": report["fork_id"]}
+def _get_running_interval(
+    history: History, fork: Fork | None, attempt: Attempt
+) -> tuple[float, float]:
+    """Returns an interval throughout which `attempt` occupied its host. It can be empty."""
+    end_time = attempt.end_time - TIME_RESOLUTION_SECONDS
+    if attempt.state == "succeeded":
+        return attempt.start_time, end_time
+    # A failed attempt's recorded end can be much later than the end of its process.
+    if fork:
+        start = fork.find_event("member_start", member=attempt.clone_id, attempt=attempt.number)
+        return (start["time"], fork.get_last_running_time(start)) if start else (0, 0)
+    faults = history.faults.list_faults(attempt.start_time, end_time)
+    fault_times = [fault["start_time"] for fault in faults]
+    return attempt.start_time, min([end_time - history.slack_seconds, *fault_times])
 
 
 def _find_concurrent_attempts(history: History, key: str) -> Iterator[list[Event]]:
     """Yields the groups of attempts that ran at the same time, and have one value of `key`."""
-    attempts = itertools.chain.from_iterable(map(_list_successful_attempts, history.jobs))
+    forks = {fork.fork_id: fork for fork in history.forks}
+    attempts = [
+        job.request | {"fork_id": report["fork_id"], "host": attempt.host, "interval": interval}
+        for job in history.jobs
+        for report in job.reports
+        for attempt in list_attempts(report)
+        for interval in [_get_running_interval(history, forks.get(report["fork_id"]), attempt)]
+        if interval[0] < interval[1]
+    ]
     for group in group_events(attempts, key).values():
-        intervals = [(parse_time(e["started_at"]), parse_time(e["ended_at"]), e) for e in group]
-        yield from find_overlaps(history, intervals)
+        yield from find_overlaps(history, [(e["interval"][0], e["interval"][1], e) for e in group])
 
 
 def check_clone_hosts(history: History) -> Iterator[object]:
@@ -60,8 +88,8 @@ def check_clone_hosts(history: History) -> Iterator[object]:
 
 def check_stated_resources(history: History) -> Iterator[object]:
     """The clones of a host stay within its max_clone_count, core_count and memory_limit_mib."""
-    if not (settings := history.find_event("settings")):
-        return
+    limits = dict.fromkeys(("max_clone_count", "core_count", "memory_limit_mib"), math.inf)
+    settings = limits | history.settings
     for attempts in _find_concurrent_attempts(history, "host"):
         core_count = sum(attempt["core_count"] or 1 for attempt in attempts)
         has_stated_cores = any(attempt["core_count"] for attempt in attempts)
@@ -81,21 +109,39 @@ def check_fork_width(history: History) -> Iterator[object]:
             yield attempts
 
 
+def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
+    """Whether `older` could not use the host that `newer` got, or may have failed a start then."""
+    host = newer["members"][0]["host"]
+    if host == older["parent_host"] or host not in (older["clone_hosts"] or [host]):
+        return True
+    admission_time = parse_time(newer["admitted_at"])
+    times = (admission_time - history.slack_seconds, admission_time + history.slack_seconds)
+    # A start that a fault interrupts is repeated, and only the last admission is recorded.
+    times = (times[0], max(times[1], parse_time(older["admitted_at"])))
+    hosts = (*older["job_hosts"], *newer["job_hosts"], *(older["clone_hosts"] or [ANY_HOST]))
+    return bool(
+        history.faults.list_faults(*times, hosts)
+        or history.faults.is_store_delayed(*times)
+        or list_draining_hosts(history, *times)
+    )
+
+
 def check_queue_order(history: History) -> Iterator[object]:
-    """Without a fault, a user's equal requests for one host are admitted oldest first."""
+    """A user's equal requests for one host are admitted oldest first."""
+    keys = ("fork_id", "created_at", "admitted_at", "parent_host", "members")
     forks = [
-        job.request | {key: report[key] for key in ("fork_id", "created_at", "admitted_at")}
+        job.request | {"job_hosts": job.hosts} | {key: report[key] for key in keys}
         for job in history.jobs
         for report in job.reports
-        if job.outcome and report["admitted_at"] and not job.request["clone_hosts"]
+        if job.outcome and report["admitted_at"]
     ]
     for group in group_events(forks, "uid", "core_count", "memory_mib").values():
         for older, newer in itertools.permutations(group, 2):
             start_time, end_time = parse_time(older["created_at"]), parse_time(older["admitted_at"])
             if (
-                start_time + SCHEDULING_SLACK_SECONDS < parse_time(newer["created_at"])
-                and parse_time(newer["admitted_at"]) + SCHEDULING_SLACK_SECONDS < end_time
-                and not history.has_fault(start_time, end_time)
+                start_time + history.slack_seconds < parse_time(newer["created_at"])
+                and parse_time(newer["admitted_at"]) + history.slack_seconds < end_time
+                and not _may_be_overtaken(history, older, newer)
             ):
                 yield older, newer
 
@@ -106,30 +152,59 @@ def check_queue_timeout(history: History) -> Iterator[object]:
         timeout_seconds = job.request["queue_timeout_seconds"] or math.inf
         for report in (report for report in job.reports if report["admitted_at"]):
             start_time, end_time = map(parse_time, (report["created_at"], report["admitted_at"]))
-            is_late = end_time - start_time > timeout_seconds + SCHEDULING_SLACK_SECONDS
-            if is_late and not history.has_fault(start_time, end_time, (*job.hosts, *STORE_HOSTS)):
+            deadline = start_time + timeout_seconds
+            is_late = end_time > deadline + history.slack_seconds
+            if is_late and not history.faults.list_faults(deadline, end_time, job.hosts):
                 yield job.request, report
 
 
 def check_job_state(history: History) -> Iterator[object]:
-    """The fork of a successful job is listed as succeeded, even if it has lost clones."""
+    """The last fork of a successful job is listed as succeeded, even if it has lost clones."""
     for job in history.jobs:
-        if job.outcome and job.outcome["status"] == 0:
-            times = (job.outcome["call_time"], job.outcome["time"] + SCHEDULING_SLACK_SECONDS)
-            if not history.has_fault(*times, (*job.hosts, *STORE_HOSTS)):
-                yield from (report for report in job.reports if report["state"] != "succeeded")
+        if not job.outcome or job.outcome["status"] != 0:
+            continue
+        for report in job.reports:
+            times = (parse_time(report["created_at"]), job.outcome["time"])
+            is_last = report["created_at"] == max(other["created_at"] for other in job.reports)
+            if report["state"] == "succeeded":
+                continue
+            if is_last and not may_lose_outcome(history, job.hosts[0], *times):
+                yield report
+            if not is_last and not history.faults.list_faults(*times, job.hosts):
+                yield "forked again without a fault", report
 
 
-def _is_survivable(job: Job, fault: Event) -> bool:
-    """Whether `fault` is a short restart of the daemon of a job that can fork again."""
-    return (
-        job.request["interface"] in ("map", "sort", "python map")
-        and fault["action"] in DAEMON_FAULT_KINDS
+def _has_forked(history: History, job: Job, time: float) -> bool:
+    """Whether ff_fork has returned to the job. The record of a fork can precede that."""
+    has_output = job.outcome and job.outcome.get("is_piped") and job.outcome["digest"] != "0:0"
+    reports = [inspection["report"] for inspection in job.inspections]
+    return bool(has_output) or any(
+        report["fork_id"] in job.error
+        or parse_time(report["created_at"]) + history.slack_seconds < time
+        for report in reports
+        if report["phase"] != "preparing"
+    )
+
+
+def _may_fail_job(history: History, job: Job, faults: list[Event], end_time: float) -> bool:
+    """Whether `faults`, those of etcd and the job's own hosts, excuse its failure."""
+    fault_time = max((fault["start_time"] for fault in faults), default=end_time)
+    if not _has_forked(history, job, fault_time) or job.request["interface"] == "python imap":
+        return bool(faults)
+    restarts = [
+        fault
+        for fault in faults
+        if fault["host"] == job.hosts[0]
+        and fault["action"] in DAEMON_RESTART_KINDS
         and fault["end_time"] - fault["start_time"] < MAX_DAEMON_DOWNTIME_SECONDS
-        and any(
-            parse_time(report["created_at"]) + SCHEDULING_SLACK_SECONDS < fault["start_time"]
-            for report in job.reports
-        )
+    ]
+    if restarts or job.hosts[0] == job.hosts[-1]:  # A new fork needs the parent.
+        return restarts != faults
+    hosts = [attempt.host for report in job.reports for attempt in list_attempts(report)]
+    return any(
+        fault["host"] != job.hosts[-1]
+        or not is_masked_by_standby(history, fault, job.inspections, end_time, hosts)
+        for fault in faults
     )
 
 
@@ -139,9 +214,11 @@ def check_job_survives(history: History) -> Iterator[object]:
         if not job.outcome or job.outcome["status"] == 0 or job.has_timed_out:
             continue
         start_time, end_time = job.outcome["call_time"], job.outcome["time"]
-        faults = history.list_faults(start_time, end_time, (*job.hosts, *STORE_HOSTS))
-        is_excused = len(faults) > 1 or any(not _is_survivable(job, fault) for fault in faults)
-        if not is_excused and "is draining" not in job.error:  # check_map_output covers drains.
+        faults = history.faults.list_faults(start_time, end_time, job.hosts)
+        is_refused = not _has_forked(history, job, end_time) and is_refused_by_drain(
+            history, job.outcome, job.error, job.hosts
+        )
+        if not is_refused and not _may_fail_job(history, job, faults, end_time):
             yield job.error, job.request, faults
 
 

@@ -4,6 +4,8 @@ import errno
 from collections.abc import Iterator
 
 from promises.history import Event, Fork, group_events
+from promises.rules.errors import is_abort_error
+from promises.rules.excuses import QUEUE_EXIT_SECONDS, get_kill_time, list_parent_faults
 
 FF_TASK_CRASHED = 1
 FF_TASK_FATAL = 2
@@ -66,19 +68,24 @@ def check_task_cancellation(fork: Fork) -> Iterator[object]:
 
 def check_end_of_claims(fork: Fork) -> Iterator[object]:
     """Claims end only with the tasks or the parent, or by a dismissal, which spares one clone."""
-    remaining_ids = set(fork.clone_ids if fork.is_elastic else ())
+    remaining_attempts = set(fork.attempts if fork.is_elastic else ())
     causes = fork.find_events("task_close_call") + fork.find_events("planned_exit", member=0)
     for end in fork.find_events("task_claim", result=0):
         is_early = all(fork.history.is_before(end["time"], cause["time"]) for cause in causes)
-        remaining_ids.discard(end["member"])
-        if is_early and not (remaining_ids or fork.is_killed or fork.is_parent_disturbed()):
+        remaining_attempts -= {fork.find_attempt(end)}
+        if not is_early or get_kill_time(fork) <= end["time"]:
+            continue
+        # A clone learns of its dismissal with its next claim.
+        dismissal_time = end["call_time"] - QUEUE_EXIT_SECONDS - fork.history.slack_seconds
+        has_spared_clone = any(dismissal_time < other.end_time for other in remaining_attempts)
+        if not has_spared_clone and not list_parent_faults(fork, end["time"]):
             yield end
 
 
 def check_task_job_survives(fork: Fork) -> Iterator[object]:
     """Faults on the clones' hosts fail a task call of the parent only once every clone is final."""
     for call in fork.find_events("task_submit") + fork.find_events("task_output"):
-        if call["result"] >= 0 or call["result"] == -errno.ECANCELED or fork.is_abort_error(call):
+        if call["result"] >= 0 or call["result"] == -errno.ECANCELED or is_abort_error(fork, call):
             continue
         later_commits = [
             commit
@@ -86,7 +93,7 @@ def check_task_job_survives(fork: Fork) -> Iterator[object]:
             if fork.history.is_before(call["time"], commit["call_time"])
         ]
         is_permitted = call["result"] == -errno.EHOSTDOWN and not later_commits
-        if not is_permitted and not fork.is_parent_disturbed(until=call["time"]):
+        if not is_permitted and not list_parent_faults(fork, call["time"]):
             yield call, later_commits
 
 

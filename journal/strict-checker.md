@@ -1,0 +1,87 @@
+# Making the checker as strict as the promises
+
+The promise checker reported no violation for 0.4.0, while testers (models) found many bugs. A review by a model
+listed where it excused more than a promise does (T4 to T17), and which tests had lost their workload (T21).
+
+## Removed excuses
+
+Each test is in `tests/promises/test_excuses.py`, and has a history that the rule accepts and one that it rejects. The
+rejected history of each row was also given to the previous rules, which accepted it. T9 and T10 were not compared in
+that way, because they are not rules over a history.
+
+| Label | The checker accepted | Now | Test |
+|---|---|---|---|
+| T4 | A fault up to the audit, long after the fork's end | It must begin before the attempt's `ended_at` | `test_attempt_fails_only_by_a_fault_that_concerns_it`, `test_listed_clone_is_absent_only_by_a_fault_that_concerns_it` |
+| T4 | A fault that had ended 10 s earlier | 3 s plus its duration, at most 10 s; 0 for a killed snapshot | The same |
+| T5 | A fault of one etcd member | Two members at once, or 3 s without a write | The same, `test_restart_is_omitted_only_without_pages`, `test_job_survives_restarts_and_faults_of_other_hosts` |
+| T5 | The loss of the parent's host despite a complete standby | Not if `inspect` showed the standby before the fault | The same, `test_job_with_a_complete_standby_survives_its_resident_parent` |
+| T5 | Any fault for a nested fork | The two parents' hosts | `test_nested_fork_is_not_excused_by_an_unrelated_host` |
+| T6 | Two restarts, 10 s of downtime, a restart within 2 s of the fork, any restart for `--parent` | None of these | `test_job_survives_restarts_and_faults_of_other_hosts` |
+| T6 | Any error with "is draining"; outside backlog episodes, any fault in the pool for a job | A job that has not forked, on that host, during that drain. Every job records its request | `test_drain_excuses_only_the_refusal_of_a_new_job_on_its_host` |
+| T7 | A refusal while the clone hosts had any fault | Removed earlier, in 6a5ccbe | `test_job_failure_needs_a_cause` |
+| T8 | Every failure of a fork with a kill or a late join | Only attempts that end after the kill, or 2 s after the last output | `test_queue_ends_its_clones_only_2_s_after_the_last_output` |
+| T9 | Leftover files after they were aged and the daemon restarted | The full check waits for the periodic audit | An option, `--accelerate-disk-audit` |
+| T9 | A quarantined replica by the daemon's own counters | It also needs a fault of one of the clone's hosts | `test_replica_stays_in_quarantine_only_after_a_fault` |
+| T10 | "threads remapped" beside an idle thread; 3 seeds | The same calls must then succeed without `MREMAP_DONTUNMAP`; 10 seeds, and 3 on the emulator | `test_mapping_calls_act_as_in_the_parent` |
+| T11 | Any `-EAGAIN`; `-ETIMEDOUT` after half of the timeout; a return 2 s late | A cause for the shortage; the whole timeout; 0.5 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room` |
+| T12 | Either verdict after any fault of the parent's host or an etcd member | Only if the daemon ended before it could reach etcd | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended` |
+| T13 | Failed attempts beyond a host's capacity or on a sibling's host | They count until their last event | `test_failed_attempt_occupies_its_host_until_its_last_event` |
+| T13 | Restarts, and clones of `map`, on a draining host | All attempts of all forks; none may outlast `drain` | `test_draining_host_gets_no_restart_and_ends_idle` |
+| T14 | Overtaking by 2 s, with clone hosts, or after any earlier fault | 0.5 s; clone hosts are compared; only faults from the overtaking on | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use` |
+| T14 | A dismissal that spared only a failed clone | The spared attempt must not have ended | `test_dismissal_spares_a_clone_that_has_not_failed` |
+| T15 | Any errno after any fault; any error of an inherited file | The documented ones, for the hosts that the call needs; none | `test_fault_excuses_only_its_own_errors`, `test_no_fault_excuses_an_error_of_an_inherited_file` |
+| T15 | Every SIGKILL | A planned one, or a kill of the host or attempt | `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
+| T16 | Any host in `repeated_restore_hosts`; every restart | The history must show a cause for the second restore; a restart is checked if its host cannot have had pages | `test_repeated_restore_excuses_reuse_only_with_a_cause`, `test_restart_reuses_pages_only_on_a_host_that_had_them` |
+
+## Remaining excuses
+
+| Excuse | The promise that allows it |
+|---|---|
+| An attempt fails after a fault of its host, the parent's host or etcd | guarantees.md, "An attempt fails only by...". A standby does not cover a slow or lossy link, since the host is not lost |
+| A standby does not save the clones of a standalone queue | tasks.md: "They fail if its host is lost" |
+| A dismissed clone is ended after 2 s. This one is new: the excuse of T8 had covered it | tasks.md: it "has 2 s to exit". `test_dismissed_clone_gets_2_s_to_exit` |
+| An elastic fork's restart waits until the queue ends; its lost hosts, task crashes and orderly restarts cost no attempt | tasks.md, "Elastic forks" and "Failures"; guarantees.md |
+| A job fails after any fault of its own host other than a restart of the daemon | guarantees.md: "or by a fault of etcd, its own host or its parent's" |
+| `imap`, and a job that has not forked, fail with their daemon | guarantees.md: "A job that has forked survives..., except for `imap`" |
+| A new fork on a draining host is refused | commands.md, `drain` |
+| `ff_fork` times out or lacks hosts during a fault of any host | guarantees.md promises success only if a needed host recovers in time |
+| `ff_fork` is late while its daemon or etcd does not answer | api.md, `ETIMEDOUT`; guarantees.md: "unless a fault leaves the outcome of the commit unknown" |
+| A message takes over 1.5 s during an election or the fault of one etcd member | guarantees.md: faults "cost time". No error is excused |
+| A later job starts first while another host has a fault | queue.md: after a failed start, a fork "waits again" |
+| A move fails beside an idle thread after `MREMAP_DONTUNMAP`; the fork depth is limited with `MADV_WIPEONFORK` | paging.md, "Address-space changes". Of 40 seeds, 3 or 4 fail with that flag, and none of 80 without it |
+
+No promise allows the following. They are limits of what the record shows.
+
+| Limit | Reason |
+|---|---|
+| A successful job may be listed as failed if its daemon ends before it reaches etcd | Jobs finish without a quorum, so the outcome is then only in that daemon's memory. Waiting for etcd would break that promise instead |
+| 3 s without a write count as a fault of etcd, even with two healthy members | The probe talks to etcd alone, so it measures the machine's disk and CPUs, and not a daemon |
+| A standby that completes within 0.3 s of the fault is not known | The checker inspects the host's forks that long before the fault |
+| A job that names no fork and wrote nothing counts as forked only `--slack-seconds` after its record's creation, and a piped one not at all | The record precedes the return of `ff_fork`, and a piped job has no label |
+| A host counts as possibly full if `max_clone_count` other forks ran, or one where memory is limited | No record shows reservations |
+| Most restarts may reuse pages | No record names spares or former standbys |
+| The test suite has a tolerance of 2 s, and accelerates the disk audit | Other tests load the machine, and the audit can take 7 minutes |
+| `--external-faults` excuses every error | Faults on separate machines can be recorded instead; docs/guarantees.md has the format |
+
+## New faults
+
+| Fault | Profiles | Injection |
+|---|---|---|
+| A partition between two hosts, in one or both directions | `compound`, `sort-compound`, `backlog-compound` | nftables in each host's namespace |
+| A pause of 3 to 6 s, and a second fault within 1 s | The same | |
+| A stalled disk under etcd's leader | The same | `strace` delays each `fsync`. A frozen loop device needs privileges that a container can lack |
+| Rolling drains with reboots | `drains`, `backlog-drains` | |
+| A host is drained, forgotten and replaced under another name | `replacements` | A second replacement restores the name. `check_forgotten_hosts` is new |
+
+Every job now runs in its host's network namespace with `FLOCKFORK_SOCKET` alone, and `map`, `--sort` and resident
+parents run as three users in every profile. The schedules of the earlier profiles and seeds are unchanged.
+
+## Changed workloads (T21)
+
+| Change | Finding | Now |
+|---|---|---|
+| 2e14c42 delayed a link's recovery | The original demanded a rejoin *before* the host has caught up, although protocol.md also lets it rejoin "when it has caught up" | The original workload is back as `test_removed_host_rejoins_the_group_if_its_link_recovers_at_once`, which accepts either. The replacement stays |
+| bbbd2ab killed the `map` command | The original counted two queued forks, but a surviving command must fork again | Both cases run. The lost fork must leave the queue, by its ID, and the surviving command must deliver its output |
+| 83d79d2 sent pages in the repeat-fork test | The fake sends only missing pages, and the test still demands exactly three. Fetching them without a fault had moved to the transport, where no test covered it | `RepeatForkFetchesTheChangedPagesWithoutFaults` |
+| dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
+| 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
