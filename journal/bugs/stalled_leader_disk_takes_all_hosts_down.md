@@ -12,4 +12,4 @@ successor expired the leases, and a follower answered the watches' serializable 
 of a quiet watch is linearizable. Cost: one more connection for each daemon, a status call every 2 s, and a read index every 3 s while it watches.
 
 **Tests.** `test_hosts_stay_registered_while_the_leaders_disk_stalls` and `EtcdClientTest.WatchesLeaveAMemberWhoseDiskStalls`.
-Both failed without the fix. A pool test of the join passed without it, presumably because other calls made the daemon change its member, and was dropped.
+Both failed without the fix. A first version of the second stalled the database file too, and passed without the fix.

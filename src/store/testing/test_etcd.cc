@@ -127,9 +127,13 @@ void TestEtcd::SignalMember(int index, int signal_number) const {
 
 void TestEtcd::StallDisk(int index) {
   const std::string trace_path = directory_.GetPath() / "trace";
-  tracer_pid_ = StartProcess({GetValue(FindProgram("strace")), "--follow-forks",
-                              "--trace=fdatasync", "--inject=fdatasync:delay_enter=1000s",
-                              "--output=" + trace_path, absl::StrCat("--attach=", pids_[index])});
+  // A blocked commit of the database would block reads too.
+  const std::string log_path =
+      directory_.GetPath() / addresses_[index] / "member/wal/0000000000000000-0000000000000000.wal";
+  tracer_pid_ =
+      StartProcess({GetValue(FindProgram("strace")), "--follow-forks", "--trace=fdatasync",
+                    "--trace-path=" + log_path, "--inject=fdatasync:delay_enter=1000s",
+                    "--output=" + trace_path, absl::StrCat("--attach=", pids_[index])});
   EXPECT_TRUE(WaitUntil([&] {
     EXPECT_OK(RunOperations(*client_, {MakePut("stall", "")}, GetTestDeadline()).status());
     return ReadTextFile(trace_path).value_or("").find("fdatasync(") != std::string::npos;

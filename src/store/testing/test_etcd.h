@@ -39,7 +39,7 @@ class TestEtcd {
   void StartMember(int index);
   void KillMember(int index);
   void SignalMember(int index, int signal_number) const;
-  // Blocks the member's calls of fdatasync(2) from now on. May be called once.
+  // Blocks the member's calls of fdatasync(2) on its log from now on. May be called once.
   void StallDisk(int index);
 
  private:
