@@ -44,6 +44,7 @@ absl::Status DiskAudit::RunPass(const std::stop_token& stop_token) {
       ForkCatalog(context_.etcd).ListReplicas(context_.GetHostName(), GetEtcdDeadline()));
   // Deletion comes first, because it makes room for the restored replicas.
   absl::Status status = CleanForksWithoutRecord();
+  status.Update(RecoverQuarantinedResults());
   std::vector<UnlistedReplica> surplus_replicas;
   for (const UnlistedReplica& replica : ListUnlistedReplicas(entries)) {
     if (absl::IsUnavailable(status) || stop_token.stop_requested()) break;
@@ -90,6 +91,23 @@ absl::Status DiskAudit::CleanForkWithoutRecord(const std::string& fork_id) {
                                    : QuarantineFile(fork_id, file.name));
   }
   directory_.DeleteForkIfEmpty(fork_id);
+  return absl::OkStatus();
+}
+
+// After a further restore of etcd, from a newer backup. The ledger need not list this host.
+absl::Status DiskAudit::RecoverQuarantinedResults() {
+  std::vector<std::string> fork_ids;
+  for (const auto& fork : directory_.ListQuarantinedForks()) fork_ids.push_back(fork.name);
+  FF_ASSIGN_OR_RETURN(const auto existing_ids,
+                      ForkCatalog(context_.etcd).FindExistingForks(fork_ids, GetEtcdDeadline()));
+  for (const std::string& fork_id : existing_ids) {
+    FF_ASSIGN_OR_RETURN(const ForkState state,
+                        ForkStore(context_.etcd).ReadFork(fork_id, GetEtcdDeadline()));
+    for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+      directory_.RecoverQuarantinedFile(
+          fork_id, GetReplicaFileName(clone_id, state.members[clone_id].result().digest()));
+    }
+  }
   return absl::OkStatus();
 }
 
@@ -221,8 +239,6 @@ absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_veri
   const std::string& host_name = context_.GetHostName();
   FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context_, host_name, entry));
   if (!result) return absl::OkStatus();
-  // etcd has been restored again, from a newer backup.
-  directory_.RecoverQuarantinedFile(entry.fork_id, GetFileKey(entry).second);
   const auto check_stop = [&](auto&&...) {
     return stop_token.stop_requested() ? absl::CancelledError("stopping") : absl::OkStatus();
   };

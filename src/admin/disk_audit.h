@@ -35,6 +35,7 @@ class DiskAudit {
   };
 
   absl::Status CleanForksWithoutRecord();
+  absl::Status RecoverQuarantinedResults();
   absl::Status CleanForkWithoutRecord(const std::string& fork_id);
   std::vector<UnlistedReplica> ListUnlistedReplicas(const std::vector<ReplicaEntry>& entries) const;
   void ConfirmListedReplicas(const std::vector<ReplicaEntry>& entries) const;

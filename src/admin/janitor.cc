@@ -138,6 +138,7 @@ void Janitor::UpdateRole() {
       HostCatalog(context_.etcd)
           .ClaimJanitorRole(context_.GetHostName(), context_.registry.GetLeaseId(),
                             GetEtcdDeadline());
+  if (absl::IsNotFound(is_elected.status())) pool_duty_threads_.clear();  // The lease has expired.
   if (!is_elected.ok()) return;
   if (!*is_elected) pool_duty_threads_.clear();
   if (!*is_elected || !pool_duty_threads_.empty()) return;

@@ -321,6 +321,16 @@ TEST_F(JanitorTest, AuditRecoversAQuarantinedReplicaThatTheLedgerListsAgain) {
   EXPECT_TRUE(GetValue(ReadResult(0, record)) == text_);
 }
 
+TEST_F(JanitorTest, AuditRecoversAQuarantinedReplicaOnAHostThatTheLedgerDoesNotList) {
+  CreateFork(MakeTestRecord("f", 1));
+  const proto::ResultRecord record = CommitResult();
+  fs::create_directory(GetDataPath(3) / "quarantine");
+  fs::rename(GetDataPath(1) / "forks/f", GetDataPath(3) / "quarantine/f");
+  fs::remove(GetReplicaPath(2, record));
+  ASSERT_OK(AuditDisk(3));
+  EXPECT_TRUE(ReadResult(0, ReadResultRecord()).value_or("") == text_);
+}
+
 TEST_F(JanitorTest, AbortedCallsDoNotCountAgainstTheRetainedForks) {
   CreateFork(MakeTestRecord("a", 1));
   FinishFork("a", kHourUs);

@@ -279,6 +279,10 @@ void DataDirectory::RecoverQuarantinedFile(const std::string& fork_id,
   }
 }
 
+std::vector<DataDirectory::Entry> DataDirectory::ListQuarantinedForks() const {
+  return ListEntries(path_ / kQuarantineName);
+}
+
 void DataDirectory::ReportDamage(FileKey file) const {
   const absl::MutexLock lock(&mutex_);
   if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));

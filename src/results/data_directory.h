@@ -85,6 +85,7 @@ class DataDirectory {
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name) const;
   // Moves a file back from there, unless its name is in use.
   void RecoverQuarantinedFile(const std::string& fork_id, const std::string& file_name) const;
+  std::vector<Entry> ListQuarantinedForks() const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
   using FileKey = ChunkHashCache::FileKey;
