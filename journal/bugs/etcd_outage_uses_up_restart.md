@@ -11,3 +11,6 @@ release found no process.
 would not suffice, because the reservation also expires.
 
 **Test.** `AttemptThatHasNeverRunIsNotCounted`. Seen to fail on the old code.
+
+**Cost.** The attempt still uses up its number, so the tester's script, which expects number 2, passes only with `>= 2`.
+Reusing the number is unsafe: a delayed release could then start a second process under it.

@@ -65,11 +65,14 @@ bool TaskScheduler::MayHaveIdleWorkers() const {
 
 std::vector<WorkerId> TaskScheduler::SelectSurplusWorkers(TimePoint now) {
   const bool have_all_tasks_started = is_closed_ && pending_ids_.empty();
+  // A worker without slots may never claim again.
+  const size_t claiming_count = std::ranges::count_if(
+      workers_, [](const auto& entry) { return entry.second.slot_count > 0; });
   std::vector<WorkerId> worker_ids;
   for (auto& [worker_id, worker] : workers_) {
     if (worker.slot_count == 0 || HasUsefulRun(worker_id)) continue;
     if (!worker.idle_since) worker.idle_since = now;
-    if (is_pool_contended_ && worker_ids.size() + 1 < workers_.size() &&
+    if (is_pool_contended_ && worker_ids.size() + 1 < claiming_count &&
         (have_all_tasks_started || now - *worker.idle_since >= kIdleTimeout)) {
       worker_ids.push_back(worker_id);
     }

@@ -49,6 +49,14 @@ TEST_F(SizingTest, DemandFollowsTheRemainingWork) {
   EXPECT_GT(scheduler_.CountUsefulWorkers({}, /*is_input_full=*/true, now_), 256);
 }
 
+TEST_F(SizingTest, LastClaimingWorkerIsNotSurplus) {
+  StartJob(/*worker_count=*/2, /*task_count=*/0);
+  scheduler_.SetSlotCount(0, 0);
+  scheduler_.SetPoolContended(true);
+  scheduler_.SelectSurplusWorkers(now_);
+  EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_ + 2s), IsEmpty());
+}
+
 TEST_F(SizingTest, StalledConsumerNeedsNoFurtherWorker) {
   StartJob(/*worker_count=*/2, /*task_count=*/100);
   scheduler_.StartRuns({.blocked_bytes = TaskScheduler::kMaxReadyBytes}, now_);

@@ -191,8 +191,7 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   const absl::MutexLock lock(&mutex_);
   const CloneAttempt* key = attempt.get();
   if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
-  auto worker =
-      std::make_shared<TaskWorker>(context_, hello, [member] { return member->HasCommitted(); });
+  auto worker = std::make_shared<TaskWorker>(context_, hello);
   const auto handle_exit = [this, key, worker, &clone = *attempt](const std::string& crash_reason) {
     const bool is_host_fault = !crash_reason.empty() && worker->HasRefusedOutput();
     if (is_host_fault) {

@@ -23,17 +23,12 @@ constexpr Duration kReconnectInterval = 100ms;
 constexpr Duration kQueueHostTimeout = 20s;
 // Longer than the lease of a host that has stopped.
 constexpr Duration kPartitionTimeout = 5s;
-// A claim that has timed out requests a task for the next one. In a final clone, only for this
-// long.
-constexpr Duration kFinalClaimTimeout = 3s;
 
 }  // namespace
 
-TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello,
-                       std::function<bool()> has_committed)
+TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello)
     : context_(context),
       hello_(hello),
-      has_committed_(std::move(has_committed)),
       store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
                                             kMemoryLimitBytes)) {}
 
@@ -148,14 +143,17 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
 TimePoint TaskWorker::RunDueActions() {
   changed_.NotifyAll();
   const absl::MutexLock lock(&mutex_);
-  if (has_expired_claim_ && Clock::now() > last_claim_time_ + kFinalClaimTimeout &&
-      has_committed_()) {
+  TimePoint return_time = TimePoint::max();
+  if (has_expired_claim_ && waiting_claim_count_ == 0 && !unclaimed_tasks_.empty()) {
+    return_time = unclaimed_tasks_.front().arrival_time + repetition_timeout_;
+  }
+  if (Clock::now() >= return_time) {
     has_expired_claim_ = false;
-    SendFrame({FrameType::kDemand});
+    repetition_timeout_ *= 2;
   }
   const size_t claim_count = GetClaimCount();
   is_batching_ = unclaimed_tasks_.size() > claim_count;
-  if (!is_batching_) return TimePoint::max();
+  if (!is_batching_) return return_time;
   if (Clock::now() > unclaimed_tasks_[claim_count].arrival_time + kPrefetchTimeout) {
     for (; unclaimed_tasks_.size() > claim_count; unclaimed_tasks_.pop_back()) {
       SendFailure(unclaimed_tasks_.back().id, RunFailure::kReturned);
@@ -173,7 +171,6 @@ absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const Wait
       [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_ended_ || CanClaimTask(); });
   --waiting_claim_count_;
   has_expired_claim_ = !status.ok();
-  last_claim_time_ = Clock::now();
   FF_RETURN_IF_ERROR(AddContext(status, "no task is available"));
   FF_RETURN_IF_ERROR(claim_status_);
   if (has_ended_) return std::nullopt;

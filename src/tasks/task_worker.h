@@ -19,9 +19,7 @@ class TaskWorker : private TaskStream::Handler {
     TimePoint arrival_time;
   };
 
-  // `has_committed` tells whether the clone has a result, and must not block.
-  TaskWorker(const ClusterContext& context, const WorkerHello& hello,
-             std::function<bool()> has_committed);
+  TaskWorker(const ClusterContext& context, const WorkerHello& hello);
 
   // Connects to the queue on `host`, again after each interruption, until the queue or the clone
   // has ended. `host` was registered at `revision`. Returns true if the consumer has every output.
@@ -77,7 +75,6 @@ class TaskWorker : private TaskStream::Handler {
 
   const ClusterContext& context_;
   const WorkerHello hello_;
-  const std::function<bool()> has_committed_;
   const std::shared_ptr<PayloadStore> store_;
 
   absl::Mutex mutex_;
@@ -88,7 +85,9 @@ class TaskWorker : private TaskStream::Handler {
   uint32_t waiting_claim_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // The last claim has timed out. It still asks for a task, or polling would never get one.
   bool has_expired_claim_ ABSL_GUARDED_BY(mutex_) = false;
-  TimePoint last_claim_time_ ABSL_GUARDED_BY(mutex_);
+  // How long a task waits for the repetition of a claim that has timed out. It doubles whenever
+  // that comes too late, so that a clone which polls rarely gets its tasks.
+  Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;

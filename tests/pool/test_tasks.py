@@ -274,3 +274,24 @@ def test_failed_fork_stays_failed_when_another_completes_its_queue(shared_pool):
 
 def test_output_that_is_in_transit_at_the_exit_of_its_clone_arrives(create_pool):
     create_pool(2, link_mbit=40).run_guest("slow_last_output")
+
+
+def test_task_passes_clones_whose_claims_have_timed_out(create_pool):
+    fork = ScriptedFork(create_pool(8), 7)
+    for clone_id in range(1, 7):
+        assert fork.call_clone(clone_id, "claim 200")[0] == -ETIMEDOUT
+    fork.post_command(7, "claim -1")
+    assert fork.call_parent("submit -1 input")[0] == 0
+    assert fork.receive_answer()[0] == 1
+
+
+def test_clone_that_polls_rarely_gets_its_task(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    assert fork.call_parent("submit -1 input")[0] == 0
+
+    def claim_after_pause():
+        time.sleep(0.7)
+        return fork.call_clone(1, "claim 0")[0] == 1
+
+    wait_until(claim_after_pause)
+    assert fork.call_parent("kill 0") == (0, "")

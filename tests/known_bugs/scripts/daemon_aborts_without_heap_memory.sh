@@ -20,6 +20,9 @@ with contextlib.suppress(OSError):
 PYTHON
 get_daemon_pid() { flockfork local status | awk '$1 == "host0" {print $3}'; }
 daemon_pid=$(get_daemon_pid)
-timeout 240 flockfork run -- /usr/bin/python3 parent.py "$daemon_pid" "$CONTROL" && sleep 1 || exit 2
+timeout 240 flockfork run -- /usr/bin/python3 parent.py "$daemon_pid" "$CONTROL" &
+parent_pid=$!
+while kill -0 $parent_pid 2>/dev/null && [ "$(get_daemon_pid)" = "$daemon_pid" ]; do sleep 0.5; done
+kill $parent_pid 2>/dev/null || wait $parent_pid || exit 2
 check_equal "process ID of the daemon" "$daemon_pid" "$(get_daemon_pid)"
 exit "$exit_status"
