@@ -277,7 +277,14 @@ print(*flockfork.map(count_bytes, ["complete", "large", "x/many"], clone_count=1
 
 def test_files_beyond_the_limits_of_a_tmpfs_copy_give_errors(site):
     command = [*site.format_bubblewrap(), sys.executable, "-c", TMPFS_SCRIPT]
-    assert site.run_command("run", "--", *command).stdout == "18 error error\n"
+    assert site.run_command("run", "--", *command).stdout == "18 error 300\n"
+
+
+def test_tmpfs_with_too_many_entries_is_refused(site):
+    script = TMPFS_SCRIPT.replace("1, 300", "0, 65536")
+    command = [*site.format_bubblewrap(), sys.executable, "-c", script]
+    result = site.run_command("run", "--", *command, check=False)
+    assert "the tmpfs at /tmp has more than 65536 entries" in result.stderr
 
 
 # Enters a Landlock domain that forbids making block devices, and executes its arguments.

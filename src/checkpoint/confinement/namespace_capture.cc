@@ -156,7 +156,7 @@ struct MountInspector {
       mount.clear_file_system_type();
     }
     if (mount.file_system_type() == "tmpfs") {
-      copier.CopyFiles(source.Get(), mount);
+      FF_RETURN_IF_ERROR(copier.CopyFiles(source.Get(), mount));
     } else if (!mount.is_directory()) {
       mount.clear_file_system_type();  // A terminal of a private devpts.
     }

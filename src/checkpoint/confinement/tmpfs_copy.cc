@@ -7,22 +7,31 @@
 #include <filesystem>
 
 #include "base/text_file.h"
+#include "checkpoint/refusal.h"
 #include "process/file_credentials.h"
 #include "process/mounts.h"
 
 namespace flockfork {
 
-void TmpfsCopier::CopyFiles(int root_fd, proto::Mount& mount) {
+absl::Status TmpfsCopier::CopyFiles(int root_fd, proto::Mount& mount) {
   content_bytes_ = visited_count_ = 0;
   const ScopedFileCredentials guest_credentials(credentials_);
   CopyFile(root_fd, "", mount);
-  for (int index = 0; index < mount.files_size(); ++index) {
+  for (int index = 0; index < mount.files_size() && visited_count_ <= kMaxFileCountPerMount;
+       ++index) {
     proto::CopiedFile& file = *mount.mutable_files(index);
     if (S_ISDIR(file.mode()) && !CopyDirectory(root_fd, file.path(), mount)) {
       file.set_mode(file.mode() & ~(S_IRUSR | S_IRGRP | S_IROTH));
     }
   }
+  if (visited_count_ > kMaxFileCountPerMount || total_bytes_ >= kMaxTotalBytes) {
+    return MakeRefusal(
+        "the tmpfs at %s has more than %d entries, or all tmpfs mounts have more than %d bytes of "
+        "paths and small files; bind a directory of the host there",
+        mount.mount_point(), kMaxFileCountPerMount, kMaxTotalBytes);
+  }
   if (mount.files().empty()) mount.clear_file_system_type();
+  return absl::OkStatus();
 }
 
 void TmpfsCopier::MakeUnopenable(proto::CopiedFile& file, uint64_t size_bytes) const {
@@ -74,8 +83,7 @@ bool TmpfsCopier::CopyDirectory(int root_fd, const std::string& path, proto::Mou
   const auto names = ListDirectory(directory->Get(), kMaxFileCountPerMount - visited_count_ + 1);
   bool is_complete = names.ok();
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
-    if (visited_count_ == kMaxFileCountPerMount) return false;
-    ++visited_count_;
+    if (++visited_count_ > kMaxFileCountPerMount) return false;
     const auto file = OpenWithoutLinks(directory->Get(), name, O_PATH | O_NOFOLLOW);
     is_complete &= file.ok() ? CopyFile(file->Get(), std::filesystem::path(path) / name, mount)
                              : absl::IsNotFound(file.status());
