@@ -19,13 +19,16 @@
 namespace flockfork {
 namespace {
 
-// Nobody joins the thread, because a file server can block it beyond the restore's deadline.
+// A file server can block `function` beyond the restore's deadline.
 template <typename Function>
-std::future<absl::StatusOr<UniqueFd>> RunOnDetachedThread(Function function) {
-  std::packaged_task<absl::StatusOr<UniqueFd>()> task(std::move(function));
-  auto result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result;
+absl::Status StartOnWorker(uid_t uid, Function function, ConfinementRestorer::PendingFd& pending) {
+  FF_ASSIGN_OR_RETURN(pending.worker, BlockingWorker::Start(uid));
+  pending.worker->PostCall(
+      [call = std::make_shared<Function>(std::move(function)), fd = pending.fd] {
+        FF_ASSIGN_OR_RETURN(*fd, (*call)());
+        return absl::OkStatus();
+      });
+  return absl::OkStatus();
 }
 
 // Moves the calling thread into the new namespace, which has only a loopback interface.
@@ -79,8 +82,9 @@ uint64_t PushFilter(const std::string& instructions, Restorer& restorer) {
 absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid, const std::string& socket_path) {
   const proto::Confinement& confinement = descriptor_.confinement();
   if ((confinement.namespace_flags() & CLONE_NEWNET) != 0) {
-    network_namespace_ =
-        RunOnDetachedThread(std::bind_front(CreateNetworkNamespace, confinement.has_loopback()));
+    FF_RETURN_IF_ERROR(StartOnWorker(
+        descriptor_.uid(), std::bind_front(CreateNetworkNamespace, confinement.has_loopback()),
+        network_namespace_));
   }
   if (!confinement.mounts().empty()) {
     MountRequest request{confinement.mounts(), GetHostCredentials(descriptor_), socket_path};
@@ -92,7 +96,9 @@ absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid, const std::string
       FF_RETURN_IF_ERROR(restorer_.Run().status());
       FF_ASSIGN_OR_RETURN(request.procfs_contexts[mount.mount_point()], fd_table_.TakeFile(number));
     }
-    root_ = RunOnDetachedThread([request = std::move(request)] { return RestoreMounts(request); });
+    FF_RETURN_IF_ERROR(StartOnWorker(
+        descriptor_.uid(), [request = std::move(request)] { return RestoreMounts(request); },
+        root_));
   }
   if (confinement.has_user_namespace()) {
     FF_ASSIGN_OR_RETURN(user_namespace_, MapIds(pid, confinement.user_namespace()));
@@ -101,19 +107,21 @@ absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid, const std::string
 }
 
 absl::Status ConfinementRestorer::EnterConfinement(TimePoint deadline) {
-  const auto wait_for_fd = [&](auto& result) -> absl::StatusOr<UniqueFd> {
-    if (result.wait_until(deadline) == std::future_status::ready) return result.get();
+  const auto wait_for_fd = [&](PendingFd& pending) -> absl::StatusOr<UniqueFd> {
+    absl::Status status = pending.worker->WaitForCalls(deadline);
+    if (status.ok()) return std::move(*pending.fd);
+    if (!absl::IsDeadlineExceeded(status)) return status;
     return absl::DeadlineExceededError("the clone's namespaces were not ready by the deadline");
   };
   SyscallProgram& program = restorer_.GetProgram();
   if (const uint32_t flags = descriptor_.confinement().namespace_flags() & ~CLONE_NEWNET) {
     program.AddCall("unshare", SYS_unshare, flags);
   }
-  if (network_namespace_.valid()) {
+  if (network_namespace_.worker != nullptr) {
     FF_ASSIGN_OR_RETURN(const UniqueFd network_namespace, wait_for_fd(network_namespace_));
     FF_RETURN_IF_ERROR(fd_table_.AddCallOnFile("setns", SYS_setns, network_namespace.Get()));
   }
-  if (root_.valid()) {
+  if (root_.worker != nullptr) {
     // The directory is mounted on top of the namespace's root, so ".." cannot leave it.
     FF_ASSIGN_OR_RETURN(const UniqueFd root, wait_for_fd(root_));
     FF_RETURN_IF_ERROR(fd_table_.AddCallOnFile("fchdir", SYS_fchdir, root.Get()));

@@ -1,9 +1,10 @@
 // Gives a clone the restrictions of its parent. See docs/containers.md.
 #pragma once
 
-#include <future>
+#include <memory>
 
 #include "base/time.h"
+#include "checkpoint/blocking_worker.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {
@@ -11,6 +12,12 @@ namespace flockfork {
 // Call the methods in order. The clone has one thread until the last has returned.
 class ConfinementRestorer {
  public:
+  // A descriptor that `worker` opens. Its thread enters a namespace, and so runs no other call.
+  struct PendingFd {
+    std::unique_ptr<BlockingWorker> worker;
+    std::shared_ptr<UniqueFd> fd = std::make_shared<UniqueFd>();
+  };
+
   ConfinementRestorer(const proto::Descriptor& descriptor, Restorer& restorer, FdTable& fd_table)
       : descriptor_(descriptor), restorer_(restorer), fd_table_(fd_table) {}
 
@@ -29,8 +36,8 @@ class ConfinementRestorer {
   Restorer& restorer_;
   FdTable& fd_table_;
   UniqueFd user_namespace_;
-  std::future<absl::StatusOr<UniqueFd>> root_;
-  std::future<absl::StatusOr<UniqueFd>> network_namespace_;
+  PendingFd root_;
+  PendingFd network_namespace_;
 };
 
 // Adds to programs[i] the calls that install the remaining seccomp filters of thread i.
