@@ -6,6 +6,14 @@ Found by a tester (a model), area `memory`: `ignored_signal_interrupts_calls.sh`
 
 **Cause.** The kernel queues an ignored signal if the leader thread blocks it.
 
-**Attempt.** Nothing was built. A leader that unblocks it would run any handler that the program installs later.
+**First attempt.** Nothing was built. A leader that unblocks it would run any handler that the program installs later.
 
-**Test.** None.
+**Fix, for epoll only.** `libflockfork` exports `epoll_wait` and `epoll_pwait`, which in a clone wait in `poll`. The
+kernel restarts that call unless a handler has run. A wait that blocks costs two more system calls.
+
+A leader that unblocks the ignored signals and forwards them from `sigtimedwait` would cover every call. It was not
+built: once the program blocks such a signal in order to wait for it, the kernel would discard it, or with the default
+action kill the clone. So `sigtimedwait`, `semop`, sockets with a timeout, and programs that find the C library's
+functions first still get `EINTR`; see `ignored_signal_interrupts_sigtimedwait.sh`.
+
+**Test.** `tests/state/ignored_signal.c`. It failed on the old code.

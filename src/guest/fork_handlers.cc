@@ -24,6 +24,7 @@
 
 #include "base/unique_fd.h"
 #include "guest/cluster_handle.h"
+#include "guest/handler_calls.h"
 #include "guest/last_error.h"
 
 namespace flockfork::guest {
@@ -169,9 +170,23 @@ int SearchModuleTexts(dl_phdr_info* module, size_t /*size*/, void* argument) {
                                                                                                : 0;
 }
 
-// Whether the module of `handler` can obtain a seed, and contains no allocator or thread pool that
-// explains the handler.
+// Whether `handler` itself obtains a seed, or its module can obtain one and contains no allocator
+// or thread pool that explains the handler.
 bool MayReseedGenerator(void (*handler)()) {
+  // Most modules import one of these for other purposes.
+  constexpr std::string_view kSeedSourceNames[] = {"getpid",
+                                                   "time",
+                                                   "gettimeofday",
+                                                   "clock_gettime",
+                                                   "getrandom",
+                                                   "getentropy",
+                                                   "srand",
+                                                   "srandom",
+                                                   "srand48",
+                                                   "_ZNSt6chrono3_V212system_clock3nowEv",
+                                                   "_ZNSt6chrono3_V212steady_clock3nowEv",
+                                                   "_ZNSt13random_device9_M_getvalEv"};
+  if (CallsImportedFunction(handler, kSeedSourceNames)) return true;
   constexpr std::string_view kRuntimeTexts[] = {"jemalloc", "tcmalloc", "OMP_NUM_THREADS"};
   constexpr std::string_view kSeedTexts[] = {"/dev/urandom"};
   constexpr const char* kSeedFunctionNames[] = {"getrandom", "getentropy", "random_device", "srand",
