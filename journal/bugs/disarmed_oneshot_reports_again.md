@@ -11,4 +11,6 @@ still reports that once.
 
 **Test.** `tests/state/descriptor_limits.c`. On the old code it failed at an earlier check.
 
-`disarmed_oneshot_reports_hangup.sh` (area `review_memory`) shows the later hang-up, which is open.
+`disarmed_oneshot_reports_hangup.sh` (area `review_memory`) showed the later hang-up. The restore now makes each
+disarmed end of a pipe or socket pair report once, before the channel gets its data. `tests/state/disarmed_targets.c`
+failed on the old code.

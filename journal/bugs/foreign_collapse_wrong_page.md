@@ -16,3 +16,6 @@ the kernel refuses raises the same event and leaves the page. `journal/foreign-c
 be made to refuse.
 
 **Test.** `tests/state/foreign_collapse.c`. It failed on the old code.
+
+`foreign_collapse_is_missed_after_write.sh` shows the remainder. The write removes the huge page's entry without an
+event, and `thp_file_mapped` does not say which process has mapped one, so no later search can find a trace.

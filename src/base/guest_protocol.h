@@ -98,6 +98,9 @@ enum class Operation : uint32_t {
   kGetMinFreeDiskBytes = 27,
   // Clone only. The reply is followed by one byte, to which the file is attached.
   kOpenScratchFile = 31,
+  // From the clone's own process. Gives it zeros for the pages of shared memory that it has not
+  // fetched. offset is the address and capacity is the size, both page-aligned.
+  kZeroUnfetchedPages = 32,
 };
 
 // The call is one of several that form a longer wait.

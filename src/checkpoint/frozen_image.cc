@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/files/hashed_source.h"
 #include "process/limits.h"
 
 namespace flockfork {
@@ -9,6 +10,7 @@ namespace {
 
 // About 8 ms of start latency.
 constexpr uint64_t kSmallFileBudgetPages = (uint64_t{16} << 20) / kPageSize;
+constexpr uint64_t kHashedFileBudgetPages = (uint64_t{256} << 20) / kPageSize;
 
 void AppendRun(google::protobuf::RepeatedPtrField<proto::PageRun>& runs, PageRange pages) {
   if (pages.page_count == 0) return;
@@ -117,16 +119,35 @@ void FrozenImage::SetZeroBytes(const RangeSet& ranges) {
   zero_bytes_ = RangeSet(std::move(offsets));
 }
 
-absl::Status FrozenImage::CopySmallFiles() {
+std::vector<FrozenImage::Segment*> FrozenImage::SelectSmallSegments(
+    bool (*is_candidate)(const ImageSource&), uint64_t max_page_count) {
   std::vector<Segment*> candidates;
   for (Segment& segment : segments_) {
-    if (segment.source.is_data_file) candidates.push_back(&segment);
+    if (is_candidate(segment.source)) candidates.push_back(&segment);
   }
   std::ranges::sort(candidates, {}, [](const Segment* entry) { return entry->pages.page_count; });
-  uint64_t copied_count = 0;
-  for (Segment* segment : candidates) {
-    copied_count += segment->pages.page_count;
-    if (copied_count > kSmallFileBudgetPages) break;
+  std::vector<Segment*> selected_segments;
+  for (uint64_t page_count = 0; Segment * segment : candidates) {
+    page_count += segment->pages.page_count;
+    if (page_count <= max_page_count) selected_segments.push_back(segment);
+  }
+  return selected_segments;
+}
+
+void FrozenImage::HashOpenFiles(TimePoint deadline) {
+  const auto is_open_file = [](const ImageSource& source) {
+    return source.unchecked_bytes != nullptr;
+  };
+  for (Segment* segment : SelectSmallSegments(is_open_file, kHashedFileBudgetPages)) {
+    ImageSource& source = segment->source;
+    source.bytes =
+        MakeHashedSource(source.unchecked_bytes, source.bytes, segment->pages.page_count, deadline);
+  }
+}
+
+absl::Status FrozenImage::CopySmallFiles() {
+  const auto is_data_file = [](const ImageSource& source) { return source.is_data_file; };
+  for (Segment* segment : SelectSmallSegments(is_data_file, kSmallFileBudgetPages)) {
     const uint64_t size_bytes = segment->pages.page_count * kPageSize;
     FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(size_bytes));
     FF_RETURN_IF_ERROR(

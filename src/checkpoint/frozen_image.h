@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/page_source.h"
+#include "base/time.h"
 #include "checkpoint/byte_source.h"
 #include "checkpoint/files/file_version.h"
 #include "process/range_set.h"
@@ -16,7 +17,8 @@ struct ImageSource {
   std::shared_ptr<ByteSource> bytes;
   uint64_t offset = 0;
   bool is_data_file = false;  // The bytes depend on a file that the parent may want to rewrite.
-  std::shared_ptr<const FileVersion> version;  // Of a served file, if it has one.
+  std::shared_ptr<const FileVersion> version;   // Of a served file, if it has one.
+  std::shared_ptr<ByteSource> unchecked_bytes;  // Of an open file: `bytes` without the check.
 };
 
 struct ServedFile {
@@ -49,6 +51,10 @@ class FrozenImage : public PageSource {
   // Copies the smallest data files, so that the parent may rewrite them after the fork.
   absl::Status CopySmallFiles();
 
+  // Hashes the smallest of the other open files, so that the parent may append to them. Omits
+  // those that would take beyond `deadline`.
+  void HashOpenFiles(TimePoint deadline);
+
   const proto::ImageLayout& GetLayout() const { return layout_; }
   // Returns those that have a version, in the order of their pages.
   const std::vector<ServedFile>& GetServedFiles() const { return served_files_; }
@@ -61,6 +67,9 @@ class FrozenImage : public PageSource {
     ImageSource source;
   };
 
+  // Returns the smallest segments whose source `is_candidate`, up to `max_page_count` in total.
+  std::vector<Segment*> SelectSmallSegments(bool (*is_candidate)(const ImageSource&),
+                                            uint64_t max_page_count);
   proto::FileContents AddFile(ImageSource source, uint64_t size_bytes);
   absl::Status ReadSegments(PageIndex first_page, std::span<std::byte> destination) const;
 

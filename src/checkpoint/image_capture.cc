@@ -10,12 +10,15 @@
 #include "checkpoint/process_capture.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/futex_pages.h"
+#include "checkpoint/threads/signal_frames.h"
 #include "checkpoint/threads/thread_description.h"
 #include "process/limits.h"
 #include "process/platform.h"
 
 namespace flockfork {
 namespace {
+
+constexpr Duration kMaxHashDuration = 5s;
 
 enum class Rounding { kNone, kInward, kOutward };
 
@@ -95,10 +98,11 @@ absl::Status ImageCapture::CaptureUnfrozenState() {
   mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
 
   const TimePoint copy_start = Clock::now();
-  FF_RETURN_IF_ERROR(memory_files_.CopyFiles(copier_, *image_, descriptor_));
+  FF_RETURN_IF_ERROR(memory_files_.CopyFiles(copier_, descriptor_));
   FF_RETURN_IF_ERROR(mappings_.CopyUnfrozenMemory(memory_files_, unfetched_ranges_, copier_));
   FF_RETURN_IF_ERROR(files_->DescribeFiles(descriptor_));
   FF_RETURN_IF_ERROR(copier_.StabilizeCopies());
+  memory_files_.AddCopiedFiles(*image_, descriptor_);
   files_->AddCopiedFiles();
   copy_duration_ = Clock::now() - copy_start;
   files_.reset();
@@ -164,12 +168,16 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
   image_->SetZeroBytes(scratch_ranges_.Subtract(zero_ranges));
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
+  // A slow disk or file server must not make the fork time out.
+  image_->HashOpenFiles(
+      Clock::now() + std::min<Duration>((request_.deadline - Clock::now()) / 8, kMaxHashDuration));
   for (proto::Thread& thread : *descriptor_.mutable_threads()) {
     const std::set<uint64_t>& pages = robust_list_pages_[thread.robust_list_address()];
     thread.mutable_futex_page_addresses()->Add(pages.begin(), pages.end());
   }
   RemoveUnwritableFutexPages(mappings, descriptor_);
   MoveThreadsToPortableInstructions(descriptor_);
+  FF_RETURN_IF_ERROR(MoveSignalFramesToPortableInstructions(mappings, descriptor_, *snapshot));
 
   const auto translate = [&](const RangeSet& ranges) {
     return image_->TranslateRanges(ranges.Subtract(zero_ranges).GetRanges());
@@ -177,6 +185,9 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   proto::ImageLayout& layout = *descriptor_.mutable_layout() = image_->GetLayout();
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
+  FF_ASSIGN_OR_RETURN(const RangeSet written_ranges,
+                      FindWrittenFileRanges(mappings, snapshot->GetPid()));
+  *layout.mutable_written_file_runs() = translate(written_ranges);
   *layout.mutable_resume_runs() = translate(PredictResumeRanges(descriptor_));
   const RangeSet startup_ranges = PredictStartupRanges(mappings, descriptor_, *snapshot);
   *layout.mutable_startup_runs() = translate(startup_ranges);

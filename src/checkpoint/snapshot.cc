@@ -62,7 +62,11 @@ absl::Status CaptureAttempt::Run() {
   {
     // Only the thread that attached may trace, and its exit detaches the tracees in any state.
     std::optional<TracerThread> thread;
-    FF_RETURN_IF_ERROR(TryStartThread([&] { thread.emplace([&] { status = TraceGuest(); }); }));
+    const auto trace_guest = [&] {
+      pthread_setname_np(pthread_self(), "ff-tracer");
+      RunInTracerProcess([&] { status = TraceGuest(); });
+    };
+    FF_RETURN_IF_ERROR(TryStartThread([&] { thread.emplace(trace_guest); }));
   }
   return status.ok() ? WaitForSteps() : status;
 }

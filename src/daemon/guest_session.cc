@@ -73,6 +73,8 @@ class GuestSession {
         return ServeGetWaitReason();
       case Operation::kPrefetchMemory:
         return ServePrefetch();
+      case Operation::kZeroUnfetchedPages:
+        return ServeZeroUnfetchedPages();
       case Operation::kReportExit:
         return ServeReportExit();
       case Operation::kOpenTaskQueue:
@@ -187,6 +189,14 @@ class GuestSession {
     if (const auto attempt = FindCallerAttempt()) {
       attempt->GetProcess().GetMemory().Prefetch(
           {request_.offset, std::min(request_.capacity, UINT64_MAX - request_.offset)});
+    }
+    return connection_.SendReply();
+  }
+
+  absl::Status ServeZeroUnfetchedPages() {
+    if (const auto attempt = FindCallerAttempt();
+        attempt && attempt->GetProcess().IsSameProcess(guest_)) {
+      attempt->GetProcess().GetMemory().ZeroUnfetchedPages({request_.offset, request_.capacity});
     }
     return connection_.SendReply();
   }

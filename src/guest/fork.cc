@@ -128,9 +128,13 @@ class ForkExchange {
       const ScopedProbeExclusion probe_exclusion;
       AgentRole role = AgentRole::kParent;
       userfaultfd_owner.Reset();
-      agent_error = RunCheckpointAgent(connection_.GetFd(), &role, parent_userfaultfd);
+      agent_error = RunCheckpointAgent(connection_.GetFd(), &role, parent_userfaultfd,
+                                       deadline_.Extend(kReplyGraceMs).GetRemainingMilliseconds());
       if (role == AgentRole::kClone) return FinishInClone();
       if (captures_child) ExitCaptureChild(agent_error);
+      if (agent_error == -ETIMEDOUT) {
+        return SetLastError(agent_error, "ff_fork: the daemon did not finish the capture in time");
+      }
     }
     return agent_error != 0 ? ReportAgentError(agent_error) : FinishInParent();
   }
@@ -316,7 +320,12 @@ extern "C" int ff_check_fork() {
     const ScopedSignalMask signal_mask;
     const ScopedProbeExclusion probe_exclusion;
     AgentRole role = AgentRole::kParent;
-    RunCheckpointAgent(connection.GetFd(), &role);  // After a failure, no reply arrives either.
+    // After any other failure, no reply arrives either.
+    if (RunCheckpointAgent(connection.GetFd(), &role, /*parent_userfaultfd=*/-1,
+                           deadline.GetRemainingMilliseconds()) == -ETIMEDOUT) {
+      return SetLastError(-ETIMEDOUT, "%s: the daemon did not finish the capture in time",
+                          __func__);
+    }
   }
   error = connection.ReceiveReply(deadline);
   return error != 0 ? error : static_cast<int>(connection.GetReply().value);

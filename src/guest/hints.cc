@@ -79,6 +79,24 @@ void ZeroBytes(AddressRange range) {
   if (range.size_bytes > 0) std::memset(ToPointer(range.address), 0, range.size_bytes);
 }
 
+int SendRangeRequest(const ff_cluster& clone, guest_protocol::Operation operation,
+                     AddressRange range) {
+  auto request = MakeRequest(clone.grant, operation);
+  request.offset = range.address;
+  request.capacity = range.size_bytes;
+  DaemonConnection connection(clone.grant.socket_path);
+  const int error = connection.Open(request);
+  return error != 0 ? error : connection.ReceiveReply(Deadline());
+}
+
+// A clone's paged shared memory is sealed against MADV_REMOVE.
+void ZeroSealedPages(AddressRange pages) {
+  if (const ff_cluster* clone = GetCloneHandle()) {
+    SendRangeRequest(*clone, guest_protocol::Operation::kZeroUnfetchedPages, pages);
+  }
+  ZeroBytes(pages);
+}
+
 // Zeroes whole pages by dropping them where that yields zeros, and by writing elsewhere.
 void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is log2(page count).
   if (pages.size_bytes == 0) return;
@@ -88,7 +106,8 @@ void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is
   // Only private anonymous memory accepts MADV_FREE, and only shared memory MADV_REMOVE.
   if ((advise(MADV_FREE) && advise(MADV_DONTNEED)) || advise(MADV_REMOVE)) return;
   // EPERM comes from a clone's paged shared memory, every part of which would fail alike.
-  if (pages.size_bytes == kPageSize || errno == EPERM) return ZeroBytes(pages);
+  if (errno == EPERM) return ZeroSealedPages(pages);
+  if (pages.size_bytes == kPageSize) return ZeroBytes(pages);
   // The range may span mappings of several kinds.
   const uint64_t half_bytes = RoundDown(pages.size_bytes / 2, kPageSize);
   ZeroPages({pages.address, half_bytes});
@@ -124,15 +143,6 @@ void ZeroClonePages(AddressRange pages) {
     pages = {part.range.GetEnd(), pages.GetEnd() - part.range.GetEnd()};
   }
   ZeroBytes(pages);
-}
-
-int RequestPrefetch(const ff_cluster& clone, AddressRange range) {
-  auto request = MakeRequest(clone.grant, guest_protocol::Operation::kPrefetchMemory);
-  request.offset = range.address;
-  request.capacity = range.size_bytes;
-  DaemonConnection connection(clone.grant.socket_path);
-  const int error = connection.Open(request);
-  return error != 0 ? error : connection.ReceiveReply(Deadline());
 }
 
 }  // namespace
@@ -178,7 +188,9 @@ extern "C" int ff_prefetch_memory(const void* address, size_t size) {
   if (const int error = CheckMapped(__func__, range); error != 0) return error;
   pending_prefetch.Add(range);  // A dropped range is fetched on demand instead.
   const ff_cluster* clone = GetCloneHandle();
-  return clone != nullptr && size > 0 ? RequestPrefetch(*clone, range) : 0;
+  return clone != nullptr && size > 0
+             ? SendRangeRequest(*clone, guest_protocol::Operation::kPrefetchMemory, range)
+             : 0;
 }
 
 }  // namespace flockfork::guest

@@ -28,7 +28,9 @@ char* ToPointer(uint64_t address) {
 }
 
 int AdviseKernel(AddressRange range, int advice) {
-  return static_cast<int>(syscall(SYS_madvise, range.address, range.size_bytes, advice));
+  // The MADV_DONTNEED that follows a guard also clears the tag's register.
+  const unsigned tag = advice == kAdviceGuardInstall ? kReportedAdviceTag : 0;
+  return static_cast<int>(syscall(SYS_madvise, range.address, range.size_bytes, advice, tag));
 }
 
 // Finds the first part of `range` that maps the image file in place of anonymous memory, unless one

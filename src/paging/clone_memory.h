@@ -25,6 +25,10 @@ class CloneMemory {
   // Asks for the image pages behind `range`, which needs no alignment. Affects speed only.
   virtual void Prefetch(AddressRange range) = 0;
 
+  // Installs zeros for the missing pages in `range`, which is page-aligned, of the clone's first
+  // process. It may stop early, so the process must overwrite the range afterwards.
+  virtual void ZeroUnfetchedPages(AddressRange range) = 0;
+
   // Installs the result of EncodeResumePages.
   virtual absl::Status InstallResumePages(const std::string& encoded) = 0;
 

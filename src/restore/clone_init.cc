@@ -2,6 +2,7 @@
 // the daemon. Its child has an almost empty address space, and becomes the guest.
 
 #include <fcntl.h>
+#include <linux/io_uring.h>
 #include <linux/keyctl.h>
 #include <linux/sched.h>
 #include <poll.h>
@@ -54,6 +55,9 @@ void CreateNamespaces() {
   InvokeSyscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, 0);  // Leaves the daemon's keyring.
   RequireSuccess(Step::kPrivateMounts, InvokeSyscall(SYS_mount, 0, "/", 0, MS_REC | MS_SLAVE, 0));
   MountProcfs();
+  static io_uring_params ring_parameters;  // The result is kReferenceRingFd.
+  RequireSuccess(Step::kReferenceRing,
+                 InvokeSyscall(SYS_io_uring_setup, /*entries=*/1, &ring_parameters));
   // Only children enter the new time namespace, and its offsets can be set until the first does.
   RequireSuccess(Step::kTimeNamespace, InvokeSyscall(SYS_unshare, CLONE_NEWTIME));
   SendReport(Step::kTimeNamespace, 0);
@@ -154,6 +158,8 @@ void ReapChildren(int32_t guest_pid) {
     }
     InvokeSyscall(SYS_poll, entries, 2, -1);
   }
+  // The exit would close the reference ring before it kills the namespace.
+  InvokeSyscall(SYS_kill, -1, SIGKILL);
 }
 
 }  // namespace

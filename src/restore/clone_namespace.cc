@@ -30,6 +30,7 @@ constexpr const char* kStepNames[] = {"making the clone's mounts private",
                                       "creating a time namespace",
                                       "creating a user namespace (check user.max_user_namespaces)",
                                       "creating a network namespace",
+                                      "io_uring_setup (kernel.io_uring_disabled must not be 2)",
                                       "writing kernel.ns_last_pid",
                                       "creating the clone's process",
                                       "waiting for the guest"};

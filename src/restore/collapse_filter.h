@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/image_mapping.h"
 #include "restore/restorer.h"
 
 namespace flockfork {
@@ -8,6 +9,12 @@ namespace flockfork {
 // not arrived or that the process has discarded. This seccomp filter makes that advice fail with
 // EINVAL, and io_uring, whose requests no filter sees, with ENOSYS. Call it while the clone has one
 // thread and the daemon's credentials. See journal/foreign-collapse.md.
-void AddCollapseFilter(Restorer& restorer);
+//
+// MADV_GUARD_INSTALL discards pages without a userfaultfd event. With or without an image, it fails
+// with EINVAL unless it comes from libflockfork, which reports the discard.
+void AddCollapseFilter(const ImageMapping& image, Restorer& restorer);
+
+// Whether that filter has an effect on this host.
+bool NeedsCollapseFilter(const ImageMapping& image);
 
 }  // namespace flockfork

@@ -83,6 +83,7 @@ absl::StatusOr<RangeSet> ValidateLayout(const proto::ImageLayout& layout) {
     FF_REQUIRE((extent.address() / kPageSize - extent.first_page()) % kPagesPerHugePage == 0);
   }
   FF_RETURN_IF_ERROR(ValidateRuns(layout.zero_runs(), layout, memory_pages));
+  FF_RETURN_IF_ERROR(ValidateRuns(layout.written_file_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.prefetch_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.resume_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.constant_startup_runs(), layout, memory_pages));

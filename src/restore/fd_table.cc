@@ -22,14 +22,14 @@ absl::StatusOr<FdTable> FdTable::Create(Restorer& restorer, int socket_fd, int p
                                         const proto::Descriptor& descriptor) {
   FdTable table(restorer, socket_fd, pidfd);
 
-  // The socket moves to the lowest number, 0 aside, that the guest does not use.
+  // The socket moves to the lowest free number that the guest does not use.
   std::set<uint32_t> guest_numbers;
   for (const proto::OpenFile& file : descriptor.open_files()) {
     for (const proto::OpenFile::Number& number : file.numbers()) guest_numbers.insert(number.fd());
   }
-  table.remote_socket_fd_ = init_protocol::kSocketFd + 1;
+  table.remote_socket_fd_ = init_protocol::kReferenceRingFd + 1;
   while (guest_numbers.contains(table.remote_socket_fd_)) ++table.remote_socket_fd_;
-  table.used_numbers_.insert(table.remote_socket_fd_);
+  table.used_numbers_ = {init_protocol::kReferenceRingFd, table.remote_socket_fd_};
 
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

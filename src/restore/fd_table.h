@@ -11,7 +11,8 @@ namespace flockfork {
 // free descriptor, so the daemon can predict the numbers and batch the clone's system calls.
 class FdTable {
  public:
-  // The clone's only descriptor is 0, the other end of `socket_fd`.
+  // The clone has the two descriptors of init_protocol.h. The first is the other end of
+  // `socket_fd`.
   static absl::StatusOr<FdTable> Create(Restorer& restorer, int socket_fd, int pidfd,
                                         const proto::Descriptor& descriptor);
 

@@ -11,6 +11,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "process/file_identity.h"
 #include "process/kernel_time.h"
@@ -136,10 +137,18 @@ class FileRestorer {
   absl::StatusOr<UniqueFd> AllocateMemoryFile(uint64_t size_bytes);
   absl::Status CreateChannels();
   absl::Status InstallFiles();
-  void FillEpollSets();
+  absl::Status AddDisarmedEpollTargets();
+  absl::Status FillChannels();
+  void AddArmedEpollTargets();
 
  private:
-  void AddEpollTargets(const OpenFile& file, bool are_armed);
+  int GetChannelFd(const OpenFile& file) const {
+    return channels_[file.channel_end().channel_index()][file.channel_end().end_index()].Get();
+  }
+  uint64_t AddEpollTarget(const OpenFile& set, const OpenFile::EpollSet::Target& target,
+                          uint32_t extra_events);
+  absl::Status AddDisarmedEpollTarget(const OpenFile& set, const OpenFile::EpollSet::Target& target,
+                                      const OpenFile* channel_end);
   absl::StatusOr<UniqueFd> CreateFile(int file_index);
   absl::StatusOr<UniqueFd> CreateEndpoint(OpenFile::Endpoint endpoint) const;
 
@@ -170,6 +179,10 @@ absl::Status FileRestorer::RestoreMemoryFiles() {
 absl::StatusOr<UniqueFd> FileRestorer::AllocateMemoryFile(uint64_t size_bytes) {
   FF_ASSIGN_OR_RETURN(UniqueFd file,
                       CheckCreated(memfd_create("flockfork", MFD_CLOEXEC), "memfd_create"));
+  const proto::Credentials& credentials = descriptor_.threads(0).credentials();
+  if (fchown(file.Get(), credentials.user_ids(3), credentials.group_ids(3)) != 0) {
+    return MakeErrnoError("fchown of a memory file failed");
+  }
   if (size_bytes == 0) return file;
   if (ftruncate(file.Get(), static_cast<off_t>(size_bytes)) != 0) {
     return MakeErrnoError("creating a memory file of %d bytes failed", size_bytes);
@@ -197,6 +210,18 @@ absl::Status FileRestorer::CreateChannels() {
     FF_ASSIGN_OR_RETURN(ends[0], fd_table_.TakeFile(numbers[0]));
     FF_ASSIGN_OR_RETURN(ends[1], fd_table_.TakeFile(numbers[1]));
     if (is_pipe) fcntl(ends[1].Get(), F_SETPIPE_SZ, channel.pipe_capacity_bytes());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileRestorer::FillChannels() {
+  for (const OpenFile& file : descriptor_.open_files()) {
+    if (!file.has_channel_end()) continue;
+    // With O_DIRECT, the data of a pipe is one packet.
+    fcntl(GetChannelFd(file), F_SETFL, O_NONBLOCK | (file.status_flags() & O_DIRECT));
+  }
+  for (size_t channel_index = 0; const proto::Channel& channel : descriptor_.channels()) {
+    const std::array<UniqueFd, 2>& ends = channels_[channel_index++];
     for (int index = 0; index < 2; ++index) {
       const std::string& data = channel.unread_data(index);
       if (!data.empty() && !WriteUnreadData(ends[1 - index].Get(), data)) {
@@ -204,6 +229,9 @@ absl::Status FileRestorer::CreateChannels() {
             "%d unread bytes exceed the capacity of a pipe or socket on this host", data.size()));
       }
     }
+  }
+  for (const OpenFile& file : descriptor_.open_files()) {
+    if (file.has_channel_end()) FF_RETURN_IF_ERROR(RestoreFlagsAndOffset(GetChannelFd(file), file));
   }
   return absl::OkStatus();
 }
@@ -234,14 +262,19 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
   switch (file.kind_case()) {
     case OpenFile::kRegularFile: {
       const OpenFile::RegularFile& regular_file = file.regular_file();
-      if (regular_file.is_always_served()) return host_files_.open_served_file(file_index);
+      if (regular_file.is_always_served()) return host_files_.open_served_file(file_index, -1);
       FF_ASSIGN_OR_RETURN(UniqueFd same_file,
                           OpenSameFile(regular_file.path(), regular_file.identity(), fd_table_));
+      if (same_file.IsValid() && IsLikelyToChange(regular_file)) {
+        // This fails on a host without FUSE.
+        auto served_file = host_files_.open_served_file(file_index, same_file.Get());
+        if (served_file.ok()) return served_file;
+      }
       if (same_file.IsValid() &&
           host_files_.reopened_files->AddFile(same_file.Get(), regular_file, descriptor_.uid())) {
         return same_file;
       }
-      return host_files_.open_served_file(file_index);
+      return host_files_.open_served_file(file_index, -1);
     }
     case OpenFile::kHostPath:
       return OpenHostPath(file.host_path(), open_flags, fd_table_);
@@ -251,8 +284,7 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
               .Release(),
           "reopening a memory file");
     case OpenFile::kChannelEnd:
-      return DuplicateFd(
-          channels_[file.channel_end().channel_index()][file.channel_end().end_index()].Get());
+      return DuplicateFd(GetChannelFd(file));
     case OpenFile::kEventCounter:
       return CreateEventCounter(file.event_counter());
     case OpenFile::kTimer:
@@ -280,25 +312,55 @@ absl::Status FileRestorer::InstallFiles() {
   return absl::OkStatus();
 }
 
-// An epoll set identifies a target by its descriptor number too, so the clone must add it.
-void FileRestorer::AddEpollTargets(const OpenFile& file, bool are_armed) {
-  for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
-    if (((target.events() & EPOLLHUP) != 0) != are_armed) continue;
-    const uint64_t event_address =
-        restorer_.PushValue(epoll_event{.events = target.events(), .data = {.u64 = target.data()}});
-    SyscallProgram& program = restorer_.GetProgram();
-    program.AddCall("epoll_ctl", SYS_epoll_ctl, file.numbers(0).fd(), EPOLL_CTL_ADD, target.fd(),
-                    event_address);
-    if (!are_armed) {
-      program.AddOptionalCall(SYS_epoll_wait, file.numbers(0).fd(), event_address, 1, 0);
-    }
-  }
+// An epoll set identifies a target by its descriptor number too, so the clone must add it. Returns
+// the address of the epoll_event.
+uint64_t FileRestorer::AddEpollTarget(const OpenFile& set, const OpenFile::EpollSet::Target& target,
+                                      uint32_t extra_events) {
+  const uint64_t event_address = restorer_.PushValue(
+      epoll_event{.events = target.events() | extra_events, .data = {.u64 = target.data()}});
+  restorer_.GetProgram().AddCall("epoll_ctl", SYS_epoll_ctl, set.numbers(0).fd(), EPOLL_CTL_ADD,
+                                 target.fd(), event_address);
+  return event_address;
 }
 
-// EPOLL_CTL_ADD always arms EPOLLHUP, and only a report disarms an EPOLLONESHOT target again.
-void FileRestorer::FillEpollSets() {
-  for (const bool are_armed : {false, true}) {
-    for (const OpenFile& file : descriptor_.open_files()) AddEpollTargets(file, are_armed);
+// EPOLL_CTL_ADD always arms EPOLLHUP, and only a report disarms an EPOLLONESHOT target again. So an
+// end of a channel, which can hang up later, is made to report. The channels are still empty.
+absl::Status FileRestorer::AddDisarmedEpollTarget(const OpenFile& set,
+                                                  const OpenFile::EpollSet::Target& target,
+                                                  const OpenFile* channel_end) {
+  const uint64_t event_address =
+      AddEpollTarget(set, target, channel_end != nullptr ? EPOLLIN | EPOLLOUT : 0);
+  restorer_.GetProgram().AddOptionalCall(SYS_epoll_wait, set.numbers(0).fd(), event_address, 1, 0);
+  if (channel_end == nullptr) return absl::OkStatus();
+  if ((channel_end->status_flags() & O_ACCMODE) != O_RDONLY) return restorer_.Run().status();
+  const std::array<UniqueFd, 2>& ends = channels_[channel_end->channel_end().channel_index()];
+  char byte = 0;
+  if (write(ends[1].Get(), &byte, 1) != 1) return MakeErrnoError("writing to a new pipe failed");
+  FF_RETURN_IF_ERROR(restorer_.Run().status());
+  if (read(ends[0].Get(), &byte, 1) != 1) return MakeErrnoError("reading a new pipe failed");
+  return absl::OkStatus();
+}
+
+absl::Status FileRestorer::AddDisarmedEpollTargets() {
+  std::map<uint32_t, const OpenFile*> channel_ends_by_fd;
+  for (const OpenFile& file : descriptor_.open_files()) {
+    if (!file.has_channel_end()) continue;
+    for (const OpenFile::Number& number : file.numbers()) channel_ends_by_fd[number.fd()] = &file;
+  }
+  for (const OpenFile& file : descriptor_.open_files()) {
+    for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
+      if ((target.events() & EPOLLHUP) != 0) continue;
+      FF_RETURN_IF_ERROR(AddDisarmedEpollTarget(file, target, channel_ends_by_fd[target.fd()]));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void FileRestorer::AddArmedEpollTargets() {
+  for (const OpenFile& file : descriptor_.open_files()) {
+    for (const OpenFile::EpollSet::Target& target : file.epoll_set().targets()) {
+      if ((target.events() & EPOLLHUP) != 0) AddEpollTarget(file, target, /*extra_events=*/0);
+    }
   }
 }
 
@@ -306,6 +368,7 @@ void FileRestorer::FillEpollSets() {
 
 absl::StatusOr<UniqueFd> OpenSameFile(const std::string& path, const proto::FileIdentity& identity,
                                       FdTable& fd_table) {
+  if (identity.ByteSizeLong() == 0) return UniqueFd();  // See HidesAttributes.
   absl::StatusOr<UniqueFd> file = fd_table.OpenFile(path, O_RDONLY);
   if (absl::IsNotFound(file.status())) return UniqueFd();
   FF_RETURN_IF_ERROR(file.status());
@@ -320,7 +383,9 @@ absl::Status RestoreFiles(const proto::Descriptor& descriptor, const HostFiles& 
   FF_RETURN_IF_ERROR(file_restorer.RestoreMemoryFiles());
   FF_RETURN_IF_ERROR(file_restorer.CreateChannels());
   FF_RETURN_IF_ERROR(file_restorer.InstallFiles());
-  file_restorer.FillEpollSets();
+  FF_RETURN_IF_ERROR(file_restorer.AddDisarmedEpollTargets());
+  FF_RETURN_IF_ERROR(file_restorer.FillChannels());
+  file_restorer.AddArmedEpollTargets();
   return absl::OkStatus();
 }
 

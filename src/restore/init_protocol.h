@@ -14,6 +14,9 @@
 namespace flockfork::init_protocol {
 
 inline constexpr int kSocketFd = 0;
+// CloneUserfaultfds::reference_ring, in init and in the new process. Init keeps it open, because
+// before Linux 6.10 a guest can remove its mapping.
+inline constexpr int kReferenceRingFd = 1;
 
 enum class Step : int64_t {
   kPrivateMounts,
@@ -21,6 +24,7 @@ enum class Step : int64_t {
   kTimeNamespace,
   kUserNamespace,
   kNetworkNamespace,
+  kReferenceRing,
   kLastPid,
   kGuestProcess,
   kGuestExit

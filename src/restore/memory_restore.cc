@@ -15,6 +15,7 @@
 #include "process/range_set.h"
 #include "restore/collapse_filter.h"
 #include "restore/image_restore.h"
+#include "restore/init_protocol.h"
 
 namespace flockfork {
 namespace {
@@ -88,6 +89,39 @@ absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range,
                         range.size_bytes);
 }
 
+RangeSet GetExtentRanges(const proto::Descriptor& descriptor) {
+  std::vector<AddressRange> ranges;
+  for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
+    ranges.push_back({extent.address(), extent.page_count() * kPageSize});
+  }
+  return RangeSet(std::move(ranges));
+}
+
+std::vector<AddressRange> ListAnonymousMappings(const proto::Descriptor& descriptor) {
+  std::vector<AddressRange> ranges;
+  for (const proto::Mapping& mapping : descriptor.mappings()) {
+    if (mapping.is_file_backed() || mapping.is_shared() || mapping.has_memory_file_index())
+      continue;
+    ranges.push_back({mapping.address(), mapping.page_count() * kPageSize});
+  }
+  return ranges;
+}
+
+// Adds the untouched parts of each mapping whose extents all map the image, so that it remains one
+// mapping. The pager fills them with zeros, like growth.
+ImageMapping ExtendToWholeMappings(ImageMapping image, const proto::Descriptor& descriptor) {
+  const RangeSet image_ranges(image.ranges);
+  const RangeSet copied_ranges = GetExtentRanges(descriptor).Subtract(image_ranges);
+  for (const AddressRange& range : ListAnonymousMappings(descriptor)) {
+    if (image_ranges.FindOverlaps(range).empty() || !copied_ranges.FindOverlaps(range).empty()) {
+      continue;
+    }
+    std::ranges::copy(image_ranges.FindGaps(range), std::back_inserter(image.ranges));
+  }
+  std::ranges::sort(image.ranges, {}, &AddressRange::address);
+  return image;
+}
+
 // A file mapping is registered as a whole, so that none of its pages reads zeros by default. In
 // `image_ranges`, the pages that the image file has must fault too: they may not have arrived, or
 // may have been discarded.
@@ -103,6 +137,11 @@ absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor
   for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
     extents.push_back({extent.address(), extent.page_count() * kPageSize});
     if (extent.shared_file_offset() != 0) file_mappings.push_back(extents.back());
+  }
+  // A partial registration would split the mapping, across which mremap(2) then fails.
+  const RangeSet extent_ranges = GetExtentRanges(descriptor);
+  for (const AddressRange& range : ListAnonymousMappings(descriptor)) {
+    if (!extent_ranges.FindOverlaps(range).empty()) extents.push_back(range);
   }
   const RangeSet file_ranges(std::move(file_mappings));
   const RangeSet other_ranges = RangeSet(std::move(extents)).Subtract(file_ranges);
@@ -130,13 +169,16 @@ absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restore
   return address;
 }
 
-// The clone creates the ring, because one cannot be sent through a socket.
-absl::StatusOr<UniqueFd> CreateReferenceRing(Restorer& restorer, FdTable& fd_table) {
-  restorer.GetProgram().AddCall("io_uring_setup (kernel.io_uring_disabled must not be 2)",
-                                SYS_io_uring_setup,
-                                /*entries=*/1, restorer.PushValue(io_uring_params{}));
-  const int number = fd_table.AllocateNumber();
+// The clone inherits the ring, because one cannot be sent through a socket.
+absl::StatusOr<UniqueFd> TakeReferenceRing(Restorer& restorer, FdTable& fd_table) {
+  const int number = init_protocol::kReferenceRingFd;
   FF_RETURN_IF_ERROR(MapSealedPages(number, kPageSize, restorer).status());
+  // Where the mapping cannot be sealed, the leader thread holds the ring until it exits.
+  if (syscall(kSyscallMseal, 0, 0, 0) != 0) {
+    const io_uring_rsrc_update update{.offset = UINT32_MAX, .data = number};
+    restorer.GetProgram().AddCall("IORING_REGISTER_RING_FDS", SYS_io_uring_register, number,
+                                  IORING_REGISTER_RING_FDS, restorer.PushValue(update), 1);
+  }
   return fd_table.TakeFile(number);
 }
 
@@ -155,7 +197,7 @@ absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, Fd
                       TakeUserfaultfd(barrier_number, UFFD_FEATURE_EVENT_FORK, fd_table));
   FF_RETURN_IF_ERROR(RegisterRange(fds.memory, {address, kPageSize}));
   FF_RETURN_IF_ERROR(RegisterRange(fds.fork_barrier, {address + kPageSize, kPageSize}));
-  FF_ASSIGN_OR_RETURN(fds.reference_ring, CreateReferenceRing(restorer, fd_table));
+  FF_ASSIGN_OR_RETURN(fds.reference_ring, TakeReferenceRing(restorer, fd_table));
   return fds;
 }
 
@@ -187,22 +229,23 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
       AddMappingCalls(mapping, -1, program);
     }
   }
-  FF_RETURN_IF_ERROR(MapHostImage(descriptor, image, restorer, fd_table));
+  const ImageMapping extended_image = ExtendToWholeMappings(image, descriptor);
+  FF_RETURN_IF_ERROR(MapHostImage(descriptor, extended_image, restorer, fd_table));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
-  if (!image.ranges.empty()) AddCollapseFilter(restorer);
+  if (NeedsCollapseFilter(image)) AddCollapseFilter(image, restorer);
   fds.populated_ranges = image.complete_ranges;
   for (const proto::Mapping& mapping : descriptor.mappings()) {
     if (!mapping.has_memory_file_index()) continue;
     program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);
   }
-  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(image.ranges)));
+  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(extended_image.ranges)));
   return fds;
 }
 
 void RestoreGuardRegions(const proto::Descriptor& descriptor, SyscallProgram& program) {
   for (const proto::GuardRegion& region : descriptor.guard_regions()) {
     program.AddCall("MADV_GUARD_INSTALL", SYS_madvise, region.address(),
-                    region.page_count() * kPageSize, kAdviceGuardInstall);
+                    region.page_count() * kPageSize, kAdviceGuardInstall, kReportedAdviceTag);
   }
 }
 

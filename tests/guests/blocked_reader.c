@@ -1,4 +1,4 @@
-/* Usage: blocked_reader STATE_FILE CLONE_COUNT clone|child
+/* Usage: blocked_reader STATE_FILE CLONE_COUNT clone|child|unmapping_clone
  *
  * Each clone, or its fork(2) child, reads an unfetched page once the test sets byte 0 of
  * STATE_FILE, and reports in the byte at its clone ID. The file is mapped shared, so a report needs
@@ -24,6 +24,18 @@ static __attribute__((noinline)) void read_when_started(const volatile char* is_
   *report = *source == 0 ? kReadZero : kReadData;
 }
 
+/* Before Linux 6.10, the mapping that holds the clone's userfaultfds is not sealed. */
+static void unmap_reference_ring(void) {
+  FILE* maps = fopen("/proc/self/maps", "r");
+  EXPECT(maps != NULL);
+  void* address = NULL;
+  for (char line[4096]; fgets(line, sizeof line, maps) != NULL;) {
+    if (strstr(line, "[io_uring]") != NULL) EXPECT(sscanf(line, "%p", &address) == 1);
+  }
+  EXPECT(fclose(maps) == 0 && address != NULL);
+  munmap(address, 1);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 4);
   char* memory = malloc(kMemoryBytes);
@@ -41,6 +53,7 @@ int main(int argument_count, char** arguments) {
   char* state =
       mmap(NULL, kStateBytes, PROT_READ | PROT_WRITE, MAP_SHARED, open(arguments[1], O_RDWR), 0);
   EXPECT(state != MAP_FAILED);
+  if (strcmp(arguments[3], "unmapping_clone") == 0) unmap_reference_ring();
   if (strcmp(arguments[3], "child") == 0 && fork() != 0) return wait(NULL) < 0;
   /* A first call fetches the code and the stack, so that the second blocks only on `memory`. */
   char scratch = 1;

@@ -65,7 +65,7 @@ def test_blocked_reader_never_reads_a_zero(create_pool, reader):
         parent.communicate(timeout=60)
 
 
-@pytest.mark.parametrize("reader", ["clone", "child"])
+@pytest.mark.parametrize("reader", ["clone", "child", "unmapping_clone"])
 def test_reader_that_outlives_its_daemon_stays_blocked(create_pool, reader):
     pool = create_pool(1 + CLONE_COUNT, settings=SETTINGS)
     state_path = pool.directory / "state"

@@ -1,4 +1,6 @@
 /* Advice and ff_discard_memory act in a clone as in its parent, whatever memory stands in there. */
+#include <sys/syscall.h>
+
 #include "state.h"
 
 enum { kAdviceGuardInstall = 102, kAdviceGuardRemove = 103 }; /* From Linux 6.13 on. */
@@ -19,6 +21,8 @@ static void verify_attributes(void) {
 }
 
 static void verify_buffer(char* buffer, size_t size) {
+  EXPECT(syscall(SYS_madvise, buffer, kPageSize, kAdviceGuardInstall) != 0 ||
+         (madvise(buffer, kPageSize, kAdviceGuardRemove) == 0 && is_zero(buffer, kPageSize)));
   EXPECT(madvise(buffer, kPageSize, kAdviceGuardInstall) != 0 ||
          (madvise(buffer, kPageSize, kAdviceGuardRemove) == 0 && is_zero(buffer, kPageSize)));
   EXPECT(ff_discard_memory(buffer + kPageSize, kPageSize) == 0);

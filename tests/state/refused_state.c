@@ -56,6 +56,17 @@ static void clear_seed(void) { seed = 0; }
 static void draw_seed(void) { EXPECT(getrandom(&seed, sizeof seed, 0) == sizeof seed); }
 static void register_reseeding_handler(void) { pthread_atfork(clear_seed, NULL, draw_seed); }
 
+static void open_deleted_directory(void) {
+  EXPECT(mkdir("directory", 0755) == 0 && open("directory", O_RDONLY) >= 0 &&
+         rmdir("directory") == 0);
+}
+
+static void open_asynchronous_pipe(void) {
+  int fds[2];
+  EXPECT(pipe(fds) == 0 && signal(SIGIO, SIG_IGN) != SIG_ERR);
+  EXPECT(fcntl(fds[0], F_SETOWN, getpid()) == 0 && fcntl(fds[0], F_SETFL, O_ASYNC) == 0);
+}
+
 static void open_inotify(void) { EXPECT(inotify_init() >= 0); }
 
 static void open_terminal(void) { EXPECT(posix_openpt(O_RDWR | O_NOCTTY) >= 0); }
@@ -213,6 +224,8 @@ static const struct {
     {"empty_datagram", queue_empty_datagram},
     {"private_proc_file", open_private_proc_file},
     {"reseeding_handler", register_reseeding_handler},
+    {"deleted_directory", open_deleted_directory},
+    {"asynchronous_pipe", open_asynchronous_pipe},
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},

@@ -2,6 +2,7 @@
  * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
  * "open_file": the same for a file that is open and has just changed.
  * "unlinked_file": an unlink on the server, which sets the change time, is harmless.
+ * "user_namespace": the mount belongs to a user namespace, so the daemon cannot stat its files.
  * "stalled_mutex": ff_fork returns although a held robust mutex lies in a page that cannot be read.
  * "stalled_server": ff_fork fails, and does not hang, while the server is stopped. */
 #define FUSE_USE_VERSION 35
@@ -44,12 +45,23 @@ static int write_contents(const char* path, const char* buffer, size_t size, off
   return (int)size;
 }
 
-static pid_t start_server(void) {
+static void enter_user_namespace(void) {
+  const char* settings[3][2] = {{"/proc/self/setgroups", "deny"},
+                                {"/proc/self/uid_map", "0 0 1"},
+                                {"/proc/self/gid_map", "0 0 1"}};
+  EXPECT(unshare(CLONE_NEWUSER) == 0);
+  for (int index = 0; index < 3; ++index) {
+    const int setting_fd = open(settings[index][0], O_WRONLY);
+    EXPECT(dprintf(setting_fd, "%s", settings[index][1]) > 0 && close(setting_fd) == 0);
+  }
+}
+
+static pid_t start_server(char* option) {
   static const struct fuse_operations kOperations = {
       .getattr = get_attributes, .read = read_contents, .write = write_contents};
   EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);
-  char* arguments[] = {"remote_files", NULL};
-  struct fuse_args options = FUSE_ARGS_INIT(1, arguments);
+  char* arguments[] = {"remote_files", option, NULL};
+  struct fuse_args options = FUSE_ARGS_INIT(option == NULL ? 1 : 2, arguments);
   struct fuse* server = fuse_new(&options, &kOperations, sizeof kOperations, NULL);
   EXPECT(server != NULL && mkdir("mount", 0755) == 0 && fuse_mount(server, "mount") == 0);
   const pid_t pid = fork();
@@ -72,6 +84,12 @@ static void verify_mapping(void) { EXPECT(has_pattern(mapping, kSize, 1)); }
 static void verify_descriptor(void) {
   mapping = map_memory(kSize, MAP_PRIVATE, fd);
   verify_mapping();
+}
+
+static void verify_mapping_and_descriptor(void) {
+  verify_mapping();
+  verify_descriptor();
+  EXPECT(lseek(fd, 0, SEEK_END) == kSize);
 }
 
 static void fork_and_unlink(void) {
@@ -102,12 +120,17 @@ static void fork_with_unreadable_mutex(void) {
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   if (strcmp(arguments[1], "open_file") == 0) change_time = time(NULL) - 3;
-  const pid_t server_pid = start_server();
+  const bool has_user_namespace = strcmp(arguments[1], "user_namespace") == 0;
+  if (has_user_namespace) enter_user_namespace();
+  const pid_t server_pid = start_server(has_user_namespace ? "-oallow_other" : NULL);
   fd = open("mount/data", O_RDONLY);
   if (strcmp(arguments[1], "hidden_write") == 0) {
     mapping = map_memory(kSize, MAP_PRIVATE, fd);
     EXPECT(close(fd) == 0);
     fork_change_and_verify(write_through_mapping, verify_mapping);
+  } else if (has_user_namespace) {
+    mapping = map_memory(kSize, MAP_PRIVATE, fd);
+    fork_change_and_verify(write_through_mapping, verify_mapping_and_descriptor);
   } else if (strcmp(arguments[1], "open_file") == 0) {
     fork_change_and_verify(write_through_mapping, verify_descriptor);
   } else if (strcmp(arguments[1], "unlinked_file") == 0) {

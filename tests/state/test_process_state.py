@@ -1,6 +1,7 @@
 """Runs the state programs on a pool. Each verifies one kind of state in its parent and clones."""
 
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -14,8 +15,10 @@ PROGRAMS_WITH_OWN_TEST = {
     "changed_files",
     "changing_threads",
     "collapsed_memory",
+    "discarded_shared_memory",
     "image_advice",
     "file_growth",
+    "fork_beside_discard",
     "fork_beside_mremap",
     "fork_handlers",
     "mapped_writers",
@@ -25,10 +28,13 @@ PROGRAMS_WITH_OWN_TEST = {
     "refused_state",
     "remote_files",
     "reopened_file",
+    "reverted_file_page",
     "shrinking_move",
     "sparse_table",
     "standard_streams",
+    "stopped_daemon",
     "swapped_memory",
+    "unfetched_futex",
 }
 PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
 
@@ -41,6 +47,8 @@ EXPECTED_REFUSALS = {
     "empty_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
     "private_proc_file": r"descriptor 3 \(/proc/\d+/io\) is a kind of file that cannot be forked",
     "reseeding_handler": r"a pthread_atfork handler of \S*refused_state may reseed",
+    "deleted_directory": r"descriptor 3 \(.*\) is a deleted directory",
+    "asynchronous_pipe": r"descriptor 3 \(pipe:\[\d+\]\) has O_ASYNC",
     "exited_main_thread": r"the main thread has exited",
     "inotify": r"descriptor 3 \(anon_inode:inotify\) is a kind of file that cannot be forked",
     "terminal": r"descriptor 3 \(/dev/.*ptmx\) is a device",
@@ -172,6 +180,23 @@ def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
         run_program(pool, tmp_path, name)
 
 
+def test_discard_never_restores_a_private_write_to_a_file(shared_pool, tmp_path):
+    reason = run_program(shared_pool, tmp_path, "reverted_file_page")
+    assert "discarded a file page that the parent had written" in reason
+
+
+def test_discard_fetches_no_shared_memory(create_pool, tmp_path):
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
+    fork_id = run_program(pool, tmp_path, "discarded_shared_memory").strip()
+    status_text = pool.run_command("inspect", fork_id, "--json").stdout
+    byte_counts = re.findall(r'"received_bytes": ?"?(\d+)', status_text)
+    assert 0 < max(map(int, byte_counts)) < 16 << 20
+
+
+def test_futex_operation_waits_for_its_page(create_pool, tmp_path):
+    run_program(create_pool(3, settings=ON_DEMAND_SETTINGS), tmp_path, "unfetched_futex")
+
+
 def test_external_pager_is_refused_for_the_calling_thread(shared_pool, tmp_path):
     case = "external_pager_without_fork_events"
     message = run_program(shared_pool, tmp_path, "refused_state", case, "calling_thread")
@@ -181,6 +206,12 @@ def test_external_pager_is_refused_for_the_calling_thread(shared_pool, tmp_path)
 def test_child_never_reads_zeros_after_a_concurrent_move(shared_pool, tmp_path):
     reason = run_program(shared_pool, tmp_path, "fork_beside_mremap").strip()
     assert reason == "" or "remapped address" in reason
+
+
+@pytest.mark.parametrize("call", ["madvise", "munmap"])
+def test_child_never_reads_zeros_after_an_overtaking_event(shared_pool, tmp_path, call):
+    reason = run_program(shared_pool, tmp_path, "fork_beside_discard", call).strip()
+    assert reason == "" or "while another called fork(2)" in reason
 
 
 @pytest.mark.parametrize("report", ["result", "message", "exit"])
@@ -217,6 +248,10 @@ def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_pa
     run_program(pool, tmp_path, "remote_files", "open_file")
 
 
+def test_fuse_mount_of_a_user_namespace_is_copied(shared_pool, tmp_path):
+    run_program(shared_pool, tmp_path, "remote_files", "user_namespace")
+
+
 def test_unlinked_remote_file_is_still_served(create_pool, tmp_path):
     pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
     run_program(pool, tmp_path, "remote_files", "unlinked_file")
@@ -226,6 +261,19 @@ def test_unlinked_remote_file_is_still_served(create_pool, tmp_path):
 def test_stalled_file_server_fails_the_fork(shared_pool, tmp_path, case):
     run_program(shared_pool, tmp_path, "remote_files", case)
     run_program(shared_pool, tmp_path, "second_fork")
+
+
+@pytest.mark.parametrize("threads", ["all_threads", "calling_thread"])
+def test_parent_continues_while_its_daemon_is_stopped(create_pool, tmp_path, threads):
+    pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
+    daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
+    run_program(pool, tmp_path, "stopped_daemon", daemon_pids["host0"], threads)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see the known issues in README.md")
+def test_uncounted_migrations_hide_no_changed_page():
+    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*MovesAreNotYetCounted"]
+    assert subprocess.run([BUILD_DIRECTORY / "tests" / "delta_test", *options]).returncode == 0
 
 
 @pytest.mark.emulated_only

@@ -37,6 +37,8 @@ void SendMessage(int socket_fd, const Message& message) {
 }
 
 int64_t PopulateRange(uint64_t address, uint64_t size_bytes) {
+  // The range can hold this code, which must stay executable.
+  if (InvokeSyscall(SYS_madvise, address, size_bytes, MADV_POPULATE_READ) == 0) return 0;
   const int64_t error = InvokeSyscall(SYS_mprotect, address, size_bytes, PROT_READ);
   return error != 0 ? error : InvokeSyscall(SYS_madvise, address, size_bytes, MADV_POPULATE_READ);
 }
@@ -218,8 +220,25 @@ struct AgentContext {
   __builtin_longjmp(context.jump_buffer, 1);
 }
 
+int64_t ReadClockMs() {
+  timespec now{};
+  InvokeSyscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000 + now.tv_nsec / 1'000'000;
+}
+
+// Returns false if the daemon has sent nothing by `deadline_ms` of ReadClockMs.
+bool WaitForCommand(int connection_fd, int64_t deadline_ms) {
+  pollfd entry{.fd = connection_fd, .events = POLLIN};
+  int64_t result = -EINTR;
+  while (result == -EINTR) {
+    result = InvokeSyscall(SYS_poll, &entry, 1, std::max<int64_t>(deadline_ms - ReadClockMs(), 0));
+  }
+  return result != 0;
+}
+
 // Not inlined: a clone overwrites this frame, and needs that of the caller intact.
-[[gnu::noinline]] int ServeCapture(AgentContext& context, int parent_userfaultfd) {
+[[gnu::noinline]] int ServeCapture(AgentContext& context, int parent_userfaultfd, int timeout_ms) {
+  const int64_t deadline_ms = ReadClockMs() + timeout_ms;
   const int connection_fd = context.connection_fd;
   // This kind needs no privilege.
   UniqueFd userfaultfd(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
@@ -241,6 +260,7 @@ struct AgentContext {
   SendMessage(connection_fd, agent_protocol::kVersion);
   SendMessage(connection_fd, hello);
   while (true) {
+    if (timeout_ms >= 0 && !WaitForCommand(connection_fd, deadline_ms)) return -ETIMEDOUT;
     Command command;
     UniqueFd attached_fd;
     const int error = ReceiveAll(connection_fd, &command, sizeof command, &attached_fd);
@@ -252,12 +272,12 @@ struct AgentContext {
 
 }  // namespace
 
-int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd) {
+int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd, int timeout_ms) {
   AgentContext context{.connection_fd = connection_fd, .leader = StartLeaderThread()};
   // The builtin needs no page of the C library, each of which would cost a clone a page fault.
   if (__builtin_setjmp(context.jump_buffer) == 0) {
     *role = AgentRole::kParent;
-    const int error = ServeCapture(context, parent_userfaultfd);
+    const int error = ServeCapture(context, parent_userfaultfd, timeout_ms);
     if (context.leader.tid > 0) StopLeaderThread();
     return error;
   }

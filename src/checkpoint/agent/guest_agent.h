@@ -16,6 +16,9 @@ enum class AgentRole { kParent, kClone };
 //
 // If this process is a fork(2) child that stands for its parent, `parent_userfaultfd` is the number
 // of an unused userfaultfd there.
-int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd = -1);
+//
+// Unless `timeout_ms` is -1, the result is -ETIMEDOUT if the daemon has not finished by then.
+int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd = -1,
+                       int timeout_ms = -1);
 
 }  // namespace flockfork

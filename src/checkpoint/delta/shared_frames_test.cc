@@ -60,6 +60,14 @@ TEST(SharedFramesTest, RejectsAFrameThatTwoPagesOccupyAlternately) {
   EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused}));
 }
 
+// A known bug, which tests/state runs as an expected failure. move_pages(2) counts a move only at
+// the end of its batch.
+TEST(SharedFramesTest, DISABLED_RejectsThatFrameIfTheMovesAreNotYetCounted) {
+  constexpr uint64_t kReused = kPresent | kFrame;
+  EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused},
+                        /*value=*/2, [] { return 0; }));
+}
+
 TEST(SharedFramesTest, ComparesBytesIfPagesMayMoveDuringEveryAttempt) {
   const std::vector history{kPresent | kFrame};
   uint64_t move_count = 0;

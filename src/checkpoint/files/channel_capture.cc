@@ -193,6 +193,12 @@ absl::StatusOr<ChannelEnds> DescribeChannels(std::span<const GuestFile> files,
     if (!channel.ok()) return channel.status();
     for (uint32_t end_index = 0; end_index < ends.size(); ++end_index) {
       if (ends[end_index] == nullptr) continue;
+      if ((ends[end_index]->flags & O_ASYNC) != 0 &&
+          fcntl(ends[end_index]->fd.Get(), F_GETOWN) != 0) {
+        return MakeRefusal(
+            "%s has O_ASYNC, and would raise no signal in a clone; clear that flag before ff_fork",
+            ends[end_index]->GetName());
+      }
       proto::OpenFile::ChannelEnd& end = channel_ends[ends[end_index]];
       end.set_channel_index(descriptor.channels_size());
       end.set_end_index(end_index);

@@ -72,8 +72,13 @@ class TimedSource : public ByteSource {
 std::shared_ptr<ByteSource> MakeCheckedSource(std::shared_ptr<ByteSource> bytes,
                                               std::shared_ptr<SourceFile> file, uid_t uid) {
   auto checked_source = std::make_shared<CheckedSource>(std::move(bytes), file);
-  if (!file->IsRemote()) return checked_source;
-  return MakeTimedSource(std::move(checked_source), file->GetPath(), uid, kRemoteReadTimeout);
+  return LimitRemoteReadTime(std::move(checked_source), *file, uid);
+}
+
+std::shared_ptr<ByteSource> LimitRemoteReadTime(std::shared_ptr<ByteSource> bytes,
+                                                const SourceFile& file, uid_t uid) {
+  if (!file.IsRemote()) return bytes;
+  return MakeTimedSource(std::move(bytes), file.GetPath(), uid, kRemoteReadTimeout);
 }
 
 std::shared_ptr<ByteSource> MakeTimedSource(std::shared_ptr<ByteSource> bytes, std::string path,

@@ -15,6 +15,10 @@ namespace flockfork {
 std::shared_ptr<ByteSource> MakeCheckedSource(std::shared_ptr<ByteSource> bytes,
                                               std::shared_ptr<SourceFile> file, uid_t uid);
 
+// Returns `bytes`, behind MakeTimedSource if `file` is remote.
+std::shared_ptr<ByteSource> LimitRemoteReadTime(std::shared_ptr<ByteSource> bytes,
+                                                const SourceFile& file, uid_t uid);
+
 // Returns `bytes` with reads that run on a BlockingWorker of user `uid`. After a timeout, reads
 // fail with Unavailable until the abandoned one has returned. `path` is for messages.
 std::shared_ptr<ByteSource> MakeTimedSource(std::shared_ptr<ByteSource> bytes, std::string path,

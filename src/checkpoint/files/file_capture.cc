@@ -50,6 +50,11 @@ bool IsHandleOfLocalObject(const GuestFile& file) {
   return (file.flags & O_PATH) != 0 && (S_ISSOCK(file.status.st_mode) || file.status.st_nlink == 0);
 }
 
+bool IsDeletedDirectory(const GuestFile& file) {
+  return S_ISDIR(file.status.st_mode) && file.status.st_nlink == 0 &&
+         file.path.ends_with(" (deleted)");
+}
+
 bool IsHostPath(const GuestFile& file) {
   return IsStatelessDevice(file) ||
          (file.path.starts_with('/') && !file.IsWritable() &&
@@ -138,21 +143,6 @@ void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descripto
     *descriptor.add_open_files() = description;
 }
 
-class AppendedBytes : public ByteSource {
- public:
-  explicit AppendedBytes(std::shared_ptr<SourceFile> file) : file_(std::move(file)) {}
-
-  absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override {
-    if (ReadAvailableBytes(file_->GetFd(), offset, destination) == destination.size()) {
-      return absl::OkStatus();
-    }
-    return absl::DataLossError(absl::StrCat(file_->GetPath(), " was truncated during the fork"));
-  }
-
- private:
-  std::shared_ptr<SourceFile> file_;
-};
-
 absl::Status DetachFile(const GuestFile& file, OpenFile& description) {
   description.set_status_flags(O_RDWR);
   if (S_ISREG(file.status.st_mode) && (file.flags & O_APPEND) != 0) {
@@ -166,6 +156,7 @@ absl::Status DetachFile(const GuestFile& file, OpenFile& description) {
 
 absl::Status RefuseFile(const GuestFile& file) {
   absl::string_view kind = "a kind of file that cannot be forked";
+  if (IsDeletedDirectory(file)) kind = "a deleted directory";
   if (S_ISFIFO(file.status.st_mode)) kind = "a pipe to another process";
   if (S_ISSOCK(file.status.st_mode)) kind = "a socket that leads out of the process";
   if (S_ISCHR(file.status.st_mode) || S_ISBLK(file.status.st_mode)) kind = "a device";
@@ -213,7 +204,8 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   const uint64_t size_bytes = source_file->GetSize();
   ImageSource source{.bytes = MakeCheckedSource(source_file, source_file, guest_.uid),
                      .is_data_file = true,
-                     .version = source_file->GetVersion()};
+                     .version = source_file->GetVersion(),
+                     .unchecked_bytes = LimitRemoteReadTime(source_file, *source_file, guest_.uid)};
   const bool is_volatile =
       source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
@@ -229,37 +221,16 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
 }
 
 absl::Status FileCapture::CopyVolatileFile(const GuestFile& file, OpenFile& description) {
-  constexpr uint64_t kMaxAppendedBytes = 16 << 20;
   const std::shared_ptr<SourceFile>& source = source_files_.at(&file);
-  FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(source->GetSize(), file.GetName()));
-  const uint64_t capacity_bytes = source->GetSize() + kMaxAppendedBytes;
-  FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(capacity_bytes));
-  CopiedFile& entry = copied_files_.emplace_back(CopiedFile{copy, source->GetSize(), &description});
-  copier_.WatchAppends([=, this, &file, &entry]() -> absl::Status {
-    struct stat status {};
-    if (fstat(source->GetFd(), &status) != 0)
-      return MakeErrnoError("fstat of %s failed", file.path);
-    const uint64_t size_bytes = status.st_size;
-    if (size_bytes <= entry.size_bytes) return absl::OkStatus();
-    if (size_bytes > capacity_bytes) {
-      return MakeRefusal(
-          "%s has grown by more than %d bytes during the pause; close it before ff_fork",
-          file.GetName(), kMaxAppendedBytes);
-    }
-    const AddressRange range{entry.size_bytes, size_bytes - entry.size_bytes};
-    entry.size_bytes = size_bytes;
-    FF_RETURN_IF_ERROR(copier_.GetBudget().Charge(range.size_bytes, file.GetName()));
-    // A SourceFile reads only up to the size that it had when it was opened.
-    return copier_.CopyPart({entry.copy, range, std::make_shared<AppendedBytes>(source),
-                             range.address, file.GetName()});
-  });
-  return copier_.CopyPart({std::move(copy), {0, entry.size_bytes}, source, 0, file.GetName()});
+  FF_ASSIGN_OR_RETURN(const auto copy, AllocateGrowingCopy(source, file.GetName(), copier_));
+  copied_files_.push_back({copy, &description});
+  return copier_.CopyPart({copy->bytes, {0, copy->size_bytes}, source, 0, file.GetName()});
 }
 
 void FileCapture::AddCopiedFiles() {
-  for (const auto& [copy, size_bytes, description] : copied_files_) {
+  for (const auto& [copy, description] : copied_files_) {
     *description->mutable_regular_file()->mutable_contents() =
-        image_.AddServedFile({.bytes = copy}, size_bytes, description->offset());
+        image_.AddServedFile({.bytes = copy->bytes}, copy->size_bytes, description->offset());
   }
 }
 
@@ -302,7 +273,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     *description.mutable_channel_end() = channel_ends_.at(&file);
   } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
-  } else if (guest_.uid != 0 && IsPrivateProcFile(file)) {
+  } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file)) {
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   } else if (IsHostPath(file) && !IsUnreadableInput(file)) {
     description.set_host_path(file.path);

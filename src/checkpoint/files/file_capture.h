@@ -7,6 +7,7 @@
 #include "base/peer_identity.h"
 #include "checkpoint/capture_request.h"
 #include "checkpoint/files/channel_capture.h"
+#include "checkpoint/files/growing_copy.h"
 #include "checkpoint/files/memory_files.h"
 
 namespace flockfork {
@@ -36,8 +37,7 @@ class FileCapture {
 
  private:
   struct CopiedFile {
-    std::shared_ptr<CopiedBytes> copy;
-    uint64_t size_bytes = 0;
+    std::shared_ptr<GrowingCopy> copy;
     proto::OpenFile* description = nullptr;
   };
 

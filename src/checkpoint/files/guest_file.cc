@@ -7,6 +7,7 @@
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "checkpoint/refusal.h"
+#include "process/file_identity.h"
 #include "process/limits.h"
 
 namespace flockfork {
@@ -42,7 +43,7 @@ absl::StatusOr<std::vector<GuestFile>> ListGuestFiles(pid_t pid) {
       file = files.insert(file, {.info = std::move(info), .flags = flags & ~O_CLOEXEC});
       FF_ASSIGN_OR_RETURN(file->fd, DuplicateRemoteFd(pidfd.Get(), guest_fd));
       FF_ASSIGN_OR_RETURN(file->path, ReadProcLink(pid, absl::StrCat("fd/", guest_fd)));
-      if (fstat(file->fd.Get(), &file->status) != 0) {
+      if (!ReadFileStatus(file->fd.Get(), file->status)) {
         return MakeErrnoError("fstat of %s failed", file->path);
       }
     }

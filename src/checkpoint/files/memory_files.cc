@@ -52,8 +52,7 @@ void MemoryFileTable::AddSharedMapping(const std::shared_ptr<SourceFile>& file,
   }
 }
 
-absl::Status MemoryFileTable::CopyFiles(PauseCopier& copier, FrozenImage& image,
-                                        proto::Descriptor& descriptor) {
+absl::Status MemoryFileTable::CopyFiles(PauseCopier& copier, proto::Descriptor& descriptor) {
   uint64_t total_bytes = 0;
   for (auto& [key, entry] : entries_) {
     const uint64_t size_bytes = entry.file->GetSize();
@@ -68,18 +67,26 @@ absl::Status MemoryFileTable::CopyFiles(PauseCopier& copier, FrozenImage& image,
           "bytes in total; map it once and close its descriptor",
           entry.file->GetPath(), size_bytes, kMaxMemoryFileBytes);
     }
-    FF_RETURN_IF_ERROR(copier.GetBudget().Charge(size_bytes, entry.file->GetPath()));
-    FF_ASSIGN_OR_RETURN(auto copy, CopiedBytes::Allocate(std::max<uint64_t>(size_bytes, 1)));
+    FF_ASSIGN_OR_RETURN(entry.copy, AllocateGrowingCopy(entry.file, entry.file->GetPath(), copier));
     // mremap(2) can extend a mapping to any part of the object.
-    const AddressRange whole_pages{0, RoundUp(size_bytes, kPageSize)};
+    // A remote file reads as zeros past its first size, which would undo the copy of an append.
+    const AddressRange whole_pages{0, RoundUp(size_bytes, entry.file->IsRemote() ? 1 : kPageSize)};
     for (const AddressRange& range : RangeSet(entry.scratch_ranges).FindGaps(whole_pages)) {
-      FF_RETURN_IF_ERROR(
-          copier.CopyPart({copy, range, entry.file, range.address, entry.file->GetPath()}));
+      FF_RETURN_IF_ERROR(copier.CopyPart(
+          {entry.copy->bytes, range, entry.file, range.address, entry.file->GetPath()}));
     }
     entry.index = descriptor.memory_files_size();
-    *descriptor.add_memory_files() = image.AddMemoryFile(std::move(copy), size_bytes);
+    descriptor.add_memory_files();
   }
   return absl::OkStatus();
+}
+
+void MemoryFileTable::AddCopiedFiles(FrozenImage& image, proto::Descriptor& descriptor) const {
+  for (const auto& [key, entry] : entries_) {
+    if (!entry.index.has_value()) continue;
+    *descriptor.mutable_memory_files(static_cast<int>(*entry.index)) =
+        image.AddMemoryFile(entry.copy->bytes, entry.copy->size_bytes);
+  }
 }
 
 std::optional<uint32_t> MemoryFileTable::FindIndex(const SourceFile& file) const {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/procfs.h"
+#include "checkpoint/files/growing_copy.h"
 #include "checkpoint/files/guest_file.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/frozen_image.h"
@@ -23,9 +24,12 @@ class MemoryFileTable {
   void AddSharedMapping(const std::shared_ptr<SourceFile>& file, const ProcMapping& mapping,
                         bool is_writable, const RangeSet& scratch_ranges);
 
-  // Copies the objects into `image` and lists them in `descriptor`. A large object without a
+  // Copies the objects and lists them in `descriptor`. A large object without a
   // descriptor, no byte of which is mapped twice, is left out, so that it can be paged.
-  absl::Status CopyFiles(PauseCopier& copier, FrozenImage& image, proto::Descriptor& descriptor);
+  absl::Status CopyFiles(PauseCopier& copier, proto::Descriptor& descriptor);
+
+  // Completes that list. Call after PauseCopier::StabilizeCopies.
+  void AddCopiedFiles(FrozenImage& image, proto::Descriptor& descriptor) const;
 
   // After CopyFiles, returns the object's index in Descriptor.memory_files.
   std::optional<uint32_t> FindIndex(const SourceFile& file) const;
@@ -38,6 +42,7 @@ class MemoryFileTable {
     std::vector<AddressRange> readable_ranges;  // File offsets.
     std::vector<AddressRange> scratch_ranges;   // File offsets.
     std::optional<uint32_t> index;
+    std::shared_ptr<GrowingCopy> copy;
   };
   // System V segments number their inodes independently of other shared memory.
   using Key = std::tuple<dev_t, ino_t, bool>;

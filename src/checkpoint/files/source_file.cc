@@ -57,6 +57,10 @@ absl::StatusOr<std::shared_ptr<SourceFile>> SourceFile::Open(int fd, std::string
   const bool is_reopened = file->fd_.IsValid();
   if (!is_reopened) file->fd_.Reset(fcntl(fd, F_DUPFD_CLOEXEC, 0));
   if (!file->fd_.IsValid()) return MakeErrnoError("opening %s failed", file->path_);
+  if (HidesAttributes(file->GetFd()) && ReadFileStatus(file->GetFd(), file->status_)) {
+    file->has_hidden_attributes_ = file->is_volatile_ = true;
+    return file;
+  }
   FF_RETURN_IF_ERROR(ReadAttributes(*file, AT_STATX_FORCE_SYNC).status());  // Refreshes the cache.
   if (fstat(file->GetFd(), &file->status_) != 0) {
     return MakeErrnoError("fstat of %s failed", file->path_);

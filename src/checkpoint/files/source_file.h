@@ -36,6 +36,9 @@ class SourceFile : public ByteSource {
   // Whether a remote file changed so recently that a mapping on another machine can still have a
   // dirty page, through which a write sets no timestamp.
   bool MayHaveRemoteWriter() const;
+  // See HidesAttributes. Such a file is volatile, and has size 0 if it was opened with O_PATH.
+  bool HasHiddenAttributes() const { return has_hidden_attributes_; }
+
   bool IsOnOverlay() const { return is_on_overlay_; }
   // Whether the file is shared memory or a temporary file, whose contents nobody looks for later.
   bool IsMemoryObject() const;
@@ -66,6 +69,7 @@ class SourceFile : public ByteSource {
   FileSystemKind file_system_kind_ = FileSystemKind::kOther;
   bool is_volatile_ = false;
   bool is_on_overlay_ = false;
+  bool has_hidden_attributes_ = false;
   std::shared_ptr<WriterWatch> watch_;  // Set if writes need not set the timestamps.
   std::optional<ModificationWatch> modification_watch_;  // Set on a local file system.
   std::shared_ptr<const FileVersion> version_;

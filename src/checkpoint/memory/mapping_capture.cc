@@ -10,6 +10,7 @@
 #include "base/image_mapping.h"
 #include "checkpoint/memory/page_map.h"
 #include "checkpoint/refusal.h"
+#include "process/file_identity.h"
 #include "process/limits.h"
 #include "process/tracee.h"
 
@@ -105,11 +106,15 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
   }
   std::shared_ptr<SourceFile>& file =
       files_[absl::StrCat(mapping.device, " ", mapping.inode, " ", mapping.name)];
-  if (file != nullptr && file->CheckUnchanged(SourceFile::AttributeCache::kUse).ok()) return file;
+  if (file != nullptr && (file->HasHiddenAttributes() ||
+                          file->CheckUnchanged(SourceFile::AttributeCache::kUse).ok())) {
+    return file;
+  }
 
   FF_ASSIGN_OR_RETURN(const UniqueFd path_fd, OpenProcFile(pid_, GetMapFilesName(mapping), O_PATH));
   struct stat status {};
-  if (fstat(path_fd.Get(), &status) != 0) return MakeErrnoError("fstat of %s failed", mapping.name);
+  if (!ReadFileStatus(path_fd.Get(), status))
+    return MakeErrnoError("fstat of %s failed", mapping.name);
   if (mapping.name == "/dev/zero" && !mapping.is_shared) return nullptr;
   if (!S_ISREG(status.st_mode) || BelongsToKernel(mapping)) {
     return MakeRefusal("%s belongs to a device or to the kernel; unmap it before ff_fork",
@@ -117,7 +122,7 @@ absl::StatusOr<std::shared_ptr<SourceFile>> MappingCapture::OpenMappedFile(
   }
   FF_ASSIGN_OR_RETURN(auto opened_file, SourceFile::Open(path_fd.Get(), mapping.name));
   // While the guest runs, the address may have been reused for another file.
-  if (status.st_ino == mapping.inode) file = opened_file;
+  if (status.st_ino == mapping.inode || opened_file->HasHiddenAttributes()) file = opened_file;
   return opened_file;
 }
 
@@ -157,7 +162,8 @@ absl::Status MappingCapture::ListMappings(bool reads_flags, uint64_t marker_addr
       return MakeRefusal("%s lies above the 47-bit address space", mapping.Describe());
     }
     FF_ASSIGN_OR_RETURN(mapping.file, OpenMappedFile(mapping));
-    if (MayMapLowerLayer(mapping, mapping.file)) {
+    if (MayMapLowerLayer(mapping, mapping.file) ||
+        (mapping.file != nullptr && mapping.file->HasHiddenAttributes())) {
       FF_ASSIGN_OR_RETURN(mapping.lower_layer_bytes, MeasureAccessibleBytes(pid_, mapping.range));
     }
     if (!mapping.is_shared) continue;

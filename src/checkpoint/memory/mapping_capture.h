@@ -24,7 +24,8 @@ struct GuestMapping : ProcMapping {
   bool is_writable_object = false;            // Shared memory that is writable or can be made so.
   bool is_paged_by_flockfork = false;         // Memory that the guest has inherited as a clone.
 
-  // Set if the mapping may be of another layer of an overlay than `file`: its accessible size.
+  // Set if the mapping may be of another layer of an overlay than `file`, or if the size of `file`
+  // is unknown: its accessible size.
   std::optional<uint64_t> lower_layer_bytes;
 
   // Returns the part of the mapping that can be accessed, which ends with its file.

@@ -19,7 +19,7 @@ constexpr uint64_t kMinRetainedRangeBytes = 4 * kPageSize;
 constexpr size_t kMaxRetainedRangeCount = size_t{1} << 18;
 
 // A zero range of this size is left out of the image, so that a sparse reservation costs no page
-// state. Smaller ones stay, because a clone's mapping is split at each such hole.
+// state. Smaller ones stay, because a clone's shared mapping is split at each such hole.
 constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 
 constexpr std::pair<const char*, int> kAdviceByFlag[] = {
@@ -153,6 +153,19 @@ absl::StatusOr<RangeSet> DescribeGuardRegions(std::span<const GuestMapping> mapp
     }
   }
   return guard_ranges;
+}
+
+absl::StatusOr<RangeSet> FindWrittenFileRanges(std::span<const GuestMapping> mappings,
+                                               pid_t snapshot_pid) {
+  FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(snapshot_pid));
+  std::vector<AddressRange> written_ranges;
+  for (const GuestMapping& mapping : mappings) {
+    if (mapping.is_shared || !HasFileContents(mapping)) continue;
+    FF_ASSIGN_OR_RETURN(const auto ranges,
+                        page_map.FindPopulatedRanges(mapping.range, PageFilter::kAnonymous));
+    std::ranges::copy(ranges, std::back_inserter(written_ranges));
+  }
+  return RangeSet(std::move(written_ranges));
 }
 
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings) {

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "base/file_io.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "checkpoint/agent/agent_client.h"
@@ -51,7 +52,7 @@ absl::Status SnapshotProcess::Open(const PeerIdentity& guest, const proto::Descr
     FF_ASSIGN_OR_RETURN(pid_, IdentifyAgent(socket_.Get(), deadline));
   }
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid_));
-  FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(memory_, OpenProcFile(pid_, "mem", O_RDWR));
   FF_RETURN_IF_ERROR(CheckSnapshotIdentity(guest, descriptor, pid_));
   FF_RETURN_IF_ERROR(CheckAlive(deadline));
   pidfd_ = std::move(pidfd);
@@ -125,6 +126,15 @@ absl::Status SnapshotProcess::Populate(AddressRange range) {
   if (*error == 0) return absl::OkStatus();
   return absl::DataLossError(absl::StrFormat("%d bytes at address %#x of the snapshot are lost",
                                              range.size_bytes, range.address));
+}
+
+size_t SnapshotProcess::ReadResidentBytes(uint64_t address,
+                                          std::span<std::byte> destination) const {
+  return ReadAvailableBytes(memory_.Get(), address, destination);
+}
+
+absl::Status SnapshotProcess::WriteWord(uint64_t address, uint64_t word) {
+  return WriteFullyAt(memory_.Get(), address, std::as_bytes(std::span(&word, 1)));
 }
 
 // process_vm_readv(2) would pin the pages, which breaks copy-on-write and doubles the memory.

@@ -49,6 +49,9 @@ class SnapshotProcess : public ByteSource {
   bool HasExited() const;
 
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
+  // Waits for no page. Returns the number of bytes.
+  size_t ReadResidentBytes(uint64_t address, std::span<std::byte> destination) const;
+  absl::Status WriteWord(uint64_t address, uint64_t word);
 
  private:
   explicit SnapshotProcess(UniqueFd socket) : socket_(std::move(socket)) {}

@@ -34,9 +34,9 @@ absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
       absl::StrFormat("process %d has no thread with ID %d", pid, inner_tid));
 }
 
-// Whether `tid` is a thread of this daemon that is about to detach its tracees.
+// Whether `tid` is a thread or a tracer process of the daemon that is about to detach its tracees.
 bool IsTransientTracer(absl::string_view tid) {
-  const auto name = ReadProcFile(getpid(), absl::StrCat("task/", tid, "/comm"));
+  const auto name = ReadProcFile(static_cast<pid_t>(ParseNumber(tid)), "comm");
   return name.ok() && (*name == absl::StrCat(kFaultThreadName, "\n") ||
                        *name == absl::StrCat(kParentPauseThreadName, "\n"));
 }
@@ -142,7 +142,7 @@ absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_c
   }
   return MakeRefusal(
       "fork_function has not called fork(2) on the calling thread, while other threads can write "
-      "to shared memory");
+      "to shared memory or use open files");
 }
 
 void GuestThreads::ResumeThreads() {

@@ -1,5 +1,6 @@
 #include "checkpoint/threads/parent_pause.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "base/procfs.h"
+#include "checkpoint/capture_request.h"
 #include "checkpoint/threads/guest_threads.h"
 #include "checkpoint/threads/thread_description.h"
 
@@ -23,8 +25,33 @@ bool HasOpenMemoryObject(pid_t pid) {
       });
 }
 
-bool CanOtherThreadsWriteSharedMemory(pid_t pid) {
-  if (FindField(ReadProcFile(pid, "status").value_or(""), "Threads") == "1") return false;
+// Whether the process may have a pipe, a socket pair or an event descriptor that clones copy.
+bool HasChannels(pid_t pid) {
+  int channel_count = 0;
+  for (const int fd : ListProcDirectory(pid, "fd").value_or(std::vector<int>())) {
+    const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("/");
+    if (fd > STDERR_FILENO && !path.starts_with('/')) ++channel_count;
+  }
+  return channel_count > 1;  // One is the connection of ff_fork.
+}
+
+// Returns the offsets of the files that are open for reading, by descriptor.
+std::map<int, uint64_t> ReadFileOffsets(pid_t pid) {
+  std::map<int, uint64_t> offsets;
+  for (const int fd : ListProcDirectory(pid, "fd").value_or(std::vector<int>())) {
+    const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("");
+    if (fd == STDOUT_FILENO || fd == STDERR_FILENO || !path.starts_with('/') ||
+        path.starts_with("/dev/")) {
+      continue;
+    }
+    const std::string info = ReadProcFile(pid, absl::StrCat("fdinfo/", fd)).value_or("");
+    if ((ParseNumber(FindField(info, "flags"), 8) & O_ACCMODE) == O_WRONLY) continue;
+    offsets[fd] = ParseNumber(FindField(info, "pos"));
+  }
+  return offsets;
+}
+
+bool HasWritableSharedMemory(pid_t pid) {
   if (HasOpenMemoryObject(pid)) return true;
   const auto mappings = ReadMappings(pid, "maps");
   return !mappings.ok() || std::ranges::any_of(*mappings, [](const ProcMapping& mapping) {
@@ -59,11 +86,16 @@ absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
 
 }  // namespace
 
-ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline) {
-  if (!CanOtherThreadsWriteSharedMemory(parent.pid)) return;
+ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, bool copies_channels,
+                         TimePoint deadline) {
+  if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
+  if (!HasWritableSharedMemory(parent.pid) && !(copies_channels && HasChannels(parent.pid))) {
+    initial_offsets_ = ReadFileOffsets(parent.pid);
+    if (initial_offsets_->empty()) return;
+  }
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
-    status_ = TraceParent(parent, calling_tid, deadline);
+    RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });
     if (!may_fork_.HasBeenNotified()) may_fork_.Notify();
   });
   may_fork_.WaitForNotification();
@@ -76,18 +108,24 @@ absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_
   if (!threads.ok()) {
     // Under another tracer, no thread can be stopped. Threads that stay blocked need no stop.
     const auto initial_counts = ReadBlockedThreads(parent.pid, calling_tid);
-    if (!initial_counts.ok()) return threads.status();
+    if (!initial_counts.ok() && !initial_offsets_.has_value()) return threads.status();
     may_fork_.Notify();
     may_resume_.WaitForNotification();
-    return ReadBlockedThreads(parent.pid, calling_tid) == initial_counts ? absl::OkStatus()
-                                                                         : threads.status();
+    const bool is_unchanged =
+        initial_offsets_ == ReadFileOffsets(parent.pid) ||
+        (initial_counts.ok() && ReadBlockedThreads(parent.pid, calling_tid) == initial_counts);
+    return is_unchanged ? absl::OkStatus() : threads.status();
   }
   FF_RETURN_IF_ERROR((*threads)->TraceCallerSyscalls());
   may_fork_.Notify();
-  FF_RETURN_IF_ERROR(
-      (*threads)->StopOtherThreadsAtFork([this] { return may_resume_.HasBeenNotified(); }));
-  may_resume_.WaitForNotification();
-  return absl::OkStatus();
+  // A stopped daemon sends no notification.
+  const TimePoint resume_time = deadline + kCaptureStepGrace;
+  absl::Status status = (*threads)->StopOtherThreadsAtFork(
+      [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; });
+  if (status.ok())
+    may_resume_.WaitForNotificationWithTimeout(absl::FromChrono(resume_time - Clock::now()));
+  if (Clock::now() < resume_time && (!status.ok() || may_resume_.HasBeenNotified())) return status;
+  return absl::DeadlineExceededError("the capture did not finish before the deadline");
 }
 
 absl::Status ParentPause::ResumeThreads() {

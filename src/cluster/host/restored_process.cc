@@ -10,6 +10,7 @@
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/status.h"
+#include "restore/collapse_filter.h"
 
 namespace flockfork {
 namespace {
@@ -102,7 +103,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   FF_ASSIGN_OR_RETURN(const int stdin_fd,
                       options.stdin_fd >= 0 ? options.stdin_fd : GetUnreadableInput());
   const ImageMapping image_mapping = image_->generation->DescribeImageMapping();
-  has_collapse_filter_ = !image_mapping.ranges.empty();
+  has_collapse_filter_ = NeedsCollapseFilter(image_mapping);
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
       .stdout_fd = options.stdout_fd,

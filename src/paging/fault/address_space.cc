@@ -51,11 +51,13 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const AddressSpace& parent)
       pending_faults_(counters_) {
   tracker_.MarkOvertakingEvents(
       [&](uint64_t address) { return userfaultfd_.ProbePage(address) == Outcome::kDone; });
+  for (const AddressRange range : parent.unordered_discards_) tracker_.MarkUnknown(range);
 }
 
 absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
     absl::FunctionRef<bool()> has_one_thread,
-    absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves) {
+    absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves,
+    absl::FunctionRef<bool()> may_be_forking) {
   std::array<uffd_msg, 64> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const absl::MutexLock lock(&mutex_);
   // A thread cannot exit before its event has been read, so both sides of the read are checked.
@@ -65,6 +67,9 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
   const size_t max_count = has_event ? 1 : buffer.size();
   const ShrinkingMoves shrinking_moves =
       has_event && tracker_.HasUnsettledMoves() ? list_shrinking_moves() : ShrinkingMoves();
+  // Once its event has been read, a thread can start a fork(2) at once, so this test comes first.
+  const bool precedes_forks =
+      is_ordered || (has_event && userfaultfd_.HasMessage() && !may_be_forking());
   FF_ASSIGN_OR_RETURN(const std::span<uffd_msg> batch,
                       userfaultfd_.ReadMessages(std::span(buffer).first(max_count)));
   is_ordered = is_ordered && has_one_thread();
@@ -83,6 +88,9 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
           tracker_.CorrectMoveSize(GetRemovedRange(message), shrinking_moves)));
     }
     if (is_ordered) tracker_.MergeLayers();
+    if (!precedes_forks && message.event == UFFD_EVENT_REMOVE) {
+      RecordUnorderedDiscard(GetRemovedRange(message), may_be_forking);
+    }
     if (message.event == UFFD_EVENT_REMAP) {
       messages.tracking_status.Update(CheckSharedMemoryMove(
           {message.arg.remap.from, message.arg.remap.len}, message.arg.remap.to));
@@ -95,6 +103,15 @@ absl::StatusOr<AddressSpace::Messages> AddressSpace::ReadMessages(
     if (is_ordered && !has_ordered_move_) tracker_.MergeLayers();
   }
   return messages;
+}
+
+void AddressSpace::RecordUnorderedDiscard(AddressRange range,
+                                          absl::FunctionRef<bool()> may_be_forking) {
+  for (const Region& region : tracker_.FindInAllLayers(range)) {
+    if (region.kind != Region::Kind::kAnonymous || !HasMissingPages(region)) continue;
+    if (!may_be_forking()) return;
+    unordered_discards_.push_back(region.range);
+  }
 }
 
 absl::Status AddressSpace::CheckAmbiguousRegions(const std::vector<Region>& regions) {
@@ -176,7 +193,7 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
     case UFFD_EVENT_REMOVE: {
       const AddressRange range = GetRemovedRange(message);
       for (const Region& region : tracker_.FindInAllLayers(range)) {
-        if (region.kind == Region::Kind::kFile) installed_pages_.Erase(region.GetPages());
+        if (region.kind == Region::Kind::kFile) DiscardFilePages(region);
         if (region.kind == Region::Kind::kAnonymous &&
             host_image_.GetMappedExtents().GetPages().Contains(region.first_page)) {
           const absl::MutexLock lock(&detector_mutex_);
@@ -189,6 +206,19 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
       FF_CHECK(!"userfaultfd event that was not enabled");
   }
   return {};
+}
+
+// The image has the file's bytes only where the parent has not written. A fault on a blank page of
+// a file mapping fails the attempt.
+void AddressSpace::DiscardFilePages(const Region& region) {
+  installed_pages_.Erase(region.GetPages());
+  const auto& runs = image_.GetLayout().written_file_runs();
+  auto run = std::partition_point(runs.begin(), runs.end(), [&](const proto::PageRun& other) {
+    return other.first_page() + other.page_count() <= region.first_page;
+  });
+  for (; run != runs.end() && run->first_page() < region.GetPages().GetEnd(); ++run) {
+    tracker_.Wipe(region.ClipToPages({run->first_page(), run->page_count()}).range);
+  }
 }
 
 void AddressSpace::HandleUnorderedMove(AddressRange source, uint64_t destination) {
@@ -210,13 +240,15 @@ bool AddressSpace::HasMissingPages(const Region& region) const {
 
 absl::StatusOr<bool> AddressSpace::TrySettle() {
   if (const absl::ReaderMutexLock lock(&mutex_);
-      tracker_.IsSettled() && raced_block_address_ == 0 && unordered_children_.empty()) {
+      tracker_.IsSettled() && raced_block_address_ == 0 && unordered_children_.empty() &&
+      unordered_discards_.empty()) {
     return true;
   }
   const absl::MutexLock lock(&mutex_);
   if (userfaultfd_.ProbePage(kProbeAddress) == Outcome::kBusy) return false;
   raced_block_address_ = 0;
   unordered_children_.clear();
+  unordered_discards_.clear();
   const std::vector<Region> ambiguous_regions =
       tracker_.Settle([&](uint64_t address) -> std::optional<bool> {
         const Outcome outcome = userfaultfd_.ProbePage(address);
@@ -337,6 +369,11 @@ absl::Status AddressSpace::CheckAllBlocks() {
 bool AddressSpace::ConfirmDiscards() {
   const absl::MutexLock lock(&detector_mutex_);
   return collapse_detector_.ConfirmDiscards(Clock::now());
+}
+
+void AddressSpace::ZeroMissingPages(AddressRange range) {
+  const absl::ReaderMutexLock lock(&mutex_);
+  if (CanFill()) Fill(range, nullptr);
 }
 
 void AddressSpace::Wipe(AddressRange range) {

@@ -49,8 +49,10 @@ class AddressSpace {
                std::span<const AddressRange> populated_ranges, PagingCounters& counters);
 
   // Reads and applies a batch of messages. The events of a single thread are never ambiguous.
+  // `may_be_forking` returns false if no fork(2) has copied the address space and not yet returned.
   absl::StatusOr<Messages> ReadMessages(absl::FunctionRef<bool()> has_one_thread,
-                                        absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves);
+                                        absl::FunctionRef<ShrinkingMoves()> list_shrinking_moves,
+                                        absl::FunctionRef<bool()> may_be_forking);
 
   // Returns false while moves await reconciliation, which needs a moment without outstanding
   // events. Until then the other methods return kBusy. After an error the process must be killed.
@@ -79,6 +81,9 @@ class AddressSpace {
   absl::Status DetectForeignCollapse();
   absl::Status CheckAllBlocks();
   bool ConfirmDiscards();
+
+  // Fills the missing pages of `range` with zeros, unless an event is outstanding.
+  void ZeroMissingPages(AddressRange range);
 
   void Wipe(AddressRange range);
 
@@ -109,6 +114,9 @@ class AddressSpace {
   }
   std::vector<Region> ApplyEvent(const uffd_msg& message, Messages& messages)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DiscardFilePages(const Region& region) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordUnorderedDiscard(AddressRange range, absl::FunctionRef<bool()> may_be_forking)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // For a child that has not run: its parent has reported a move that may precede the fork(2).
   void HandleUnorderedMove(AddressRange source, uint64_t destination);
   absl::Status CheckSharedMemoryMove(AddressRange source, uint64_t destination)
@@ -135,6 +143,8 @@ class AddressSpace {
   // The only unsettled event is a single thread's move, whose size its next event can correct.
   bool has_ordered_move_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::shared_ptr<AddressSpace>> unordered_children_ ABSL_GUARDED_BY(mutex_);
+  // Discards of missing pages that were reported during a fork(2), and may follow its copy.
+  std::vector<AddressRange> unordered_discards_ ABSL_GUARDED_BY(mutex_);
   bool is_tracking_lost_ ABSL_GUARDED_BY(mutex_) = false;
   AddressRange converting_range_ ABSL_GUARDED_BY(mutex_);  // See kConversionAddress.
   // The address of a block that was collapsed while an event was outstanding, or 0.

@@ -28,16 +28,17 @@ constexpr Duration kThrottleCheckInterval = 10ms;
 absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
   if (outcome == Userfaultfd::Outcome::kFileMapping) {
     return absl::UnimplementedError(absl::StrFormat(
-        "mremap(2) extended a file mapping or exposed unfetched shared memory at address %#x, and "
-        "the image lacks those bytes; map the whole file before ff_fork, or keep a descriptor of "
-        "the shared memory open",
+        "mremap(2) extended a file mapping or exposed unfetched shared memory, or madvise(2) "
+        "discarded a file page that the parent had written, at address %#x, and the image lacks "
+        "those bytes; map the whole file before ff_fork, keep a descriptor of the shared memory "
+        "open, or map the file again instead of discarding",
         address));
   }
   if (outcome == Userfaultfd::Outcome::kUnknownRegion) {
-    return absl::AbortedError(
-        absl::StrFormat("a thread remapped address %#x while another called fork(2), and the "
-                        "kernel did not report in which order",
-                        address));
+    return absl::AbortedError(absl::StrFormat(
+        "a thread discarded or remapped address %#x while another called fork(2), and the "
+        "kernel did not report in which order",
+        address));
   }
   if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
   return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
@@ -251,7 +252,9 @@ absl::Status FaultHandler::ReadMessages(const std::shared_ptr<AddressSpace>& add
     return clone_.ListShrinkingMoves(GetProcesses(*address_space));
   };
   FF_ASSIGN_OR_RETURN(const AddressSpace::Messages messages,
-                      address_space->ReadMessages(has_one_thread, list_shrinking_moves));
+                      address_space->ReadMessages(has_one_thread, list_shrinking_moves, [&] {
+                        return references_.IsAnyProcessForking();
+                      }));
   for (const uint64_t address : messages.fault_addresses) {
     unhandled_faults_.push_back({address_space, address});
   }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -53,6 +54,11 @@ Userfaultfd::Userfaultfd(UniqueFd fd) : fd_(std::move(fd)) {
   // A fork event's descriptor has the flags of its parent at creation; poll(2) needs O_NONBLOCK.
   fcntl(fd_.Get(), F_SETFL, O_NONBLOCK);
   fcntl(fd_.Get(), F_SETFD, FD_CLOEXEC);
+}
+
+bool Userfaultfd::HasMessage() const {
+  pollfd entry{.fd = fd_.Get(), .events = POLLIN};
+  return poll(&entry, 1, /*timeout=*/0) == 1;
 }
 
 absl::StatusOr<std::span<uffd_msg>> Userfaultfd::ReadMessages(std::span<uffd_msg> buffer) const {

@@ -42,6 +42,8 @@ class Userfaultfd {
 
   int GetFd() const { return fd_.Get(); }
 
+  bool HasMessage() const;
+
   // Returns the prefix of `buffer` that was filled, which is empty if nothing is pending.
   absl::StatusOr<std::span<uffd_msg>> ReadMessages(std::span<uffd_msg> buffer) const;
 

@@ -57,6 +57,12 @@ void UserfaultfdReferences::RemoveReference(const Userfaultfd& userfaultfd) {
   free_slots_.push_back(slot);
 }
 
+bool UserfaultfdReferences::IsAnyProcessForking() const {
+  return std::ranges::any_of(barriers_by_fd_, [](const auto& entry) {
+    return entry.second.ProbePage(kProbeAddress) == Userfaultfd::Outcome::kBusy;
+  });
+}
+
 absl::Status UserfaultfdReferences::ReleaseForks() {
   epoll_event event{};
   if (epoll_wait(barrier_epoll_.Get(), &event, 1, /*timeout=*/0) != 1) return absl::OkStatus();

@@ -37,6 +37,9 @@ class UserfaultfdReferences {
 
   // Readable while a fork waits at its barrier.
   int GetBarrierEventFd() const { return barrier_epoll_.Get(); }
+  // Whether a fork(2) has copied its barrier, and has not passed it yet.
+  bool IsAnyProcessForking() const;
+
   // Lets waiting forks return. Requires that the child of every fork event read so far is
   // referenced.
   absl::Status ReleaseForks();

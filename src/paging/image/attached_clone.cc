@@ -62,6 +62,18 @@ void AttachedClone::Prefetch(AddressRange range) {
   }
 }
 
+void AttachedClone::ZeroUnfetchedPages(AddressRange range) {
+  if ((range.address | range.size_bytes) % kPageSize != 0 ||
+      (range.address | range.size_bytes) >= kAddressLimit) {
+    return;
+  }
+  for (const Region& region : clone_space_->FindImageRegions(range)) {
+    VisitBlocks(region.GetPages(), [&](PageRange block) {
+      clone_space_->ZeroMissingPages(region.ClipToPages(block).range);
+    });
+  }
+}
+
 absl::Status AttachedClone::InstallResumePages(const std::string& encoded) {
   return DecodeResumePages(image_->GetIndex(), encoded,
                            [this](ConstPageSpan page) { clone_space_->InstallPages(page); });

@@ -24,6 +24,7 @@ class AttachedClone final : public CloneMemory {
   ~AttachedClone() override;
 
   void Prefetch(AddressRange range) override;
+  void ZeroUnfetchedPages(AddressRange range) override;
   absl::Status InstallResumePages(const std::string& encoded) override;
   bool WaitForServer(Duration timeout) const override { return image_->WaitForServer(timeout); }
   absl::StatusOr<InheritedMemory> DescribeProcess(uint64_t marker_address) const override;

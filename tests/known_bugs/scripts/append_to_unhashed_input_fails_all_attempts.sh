@@ -1,6 +1,6 @@
 #!/bin/bash
-# After the fork, a line is appended to an inherited file of 64 MiB, of which the clone reads only earlier bytes; all three attempts fail, the last with a lost page source.
-# Expected: the clone commits the unchanged bytes on a host that has the file.
+# Defect: after an append to an inherited file above 256 MiB, of which the clone reads only earlier bytes, all attempts fail.
+# Expected: the clone commits the unchanged bytes.
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set source_timeout_seconds=5
 cat >parent.py <<'PYTHON'
 import flockfork, os
@@ -15,7 +15,7 @@ with flockfork.fork(1, timeout=120) as cluster:
     else:
         print(cluster.read_result(1).decode() if cluster.join_clones() else cluster.get_member(1).failure_reason)
 PYTHON
-head -c 64M /dev/zero | tr '\0' x >input && sleep 0.2
+head -c 64M /dev/zero | tr '\0' x >input && truncate -s 300M input && sleep 0.2
 actual=$(timeout 240 flockfork run -- /usr/bin/python3 parent.py) || exit 2
 check_equal "result" "xxx" "$actual"
 exit "$exit_status"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: beside another thread, a pthread_atfork registration that reseeds from the process ID is skipped, so each clone keeps the parent's seed.
+# Defect: beside another thread, a pthread_atfork handler that only marks a generator for a later seed from the process ID is skipped.
 # Expected: a new seed, or a refusal. The control has one thread.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
@@ -13,16 +13,17 @@ static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static int seed;
 static void lock_generator(void) { pthread_mutex_lock(&mutex); }
 static void unlock_generator(void) { pthread_mutex_unlock(&mutex); }
-static void reset_generator(void) { seed = getpid(), unlock_generator(); }
+static void reset_generator(void) { seed = 0, unlock_generator(); }
 static void* wait_for_signal(void* argument) { return pause(), argument; }
 int main(void) {
   pthread_t thread;
+  seed = getpid();
   pthread_atfork(lock_generator, unlock_generator, reset_generator);
   if (!getenv("CONTROL")) pthread_create(&thread, NULL, wait_for_signal, NULL);
   ff_cluster* cluster;
   int id = ff_fork(&(ff_fork_options){.clone_count = 1, .max_attempts = 1, .timeout_ms = 120000}, &cluster);
   if (id < 0 && id != -ENOTSUP) return 2;
-  if (id > 0) _exit(seed != 0);
+  if (id > 0) _exit((seed != 0 ? seed : getpid()) == getpid());
   printf("%d\n", id < 0 ? 0 : ff_join_clones(cluster, -1));
 }
 C

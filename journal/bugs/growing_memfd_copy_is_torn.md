@@ -1,0 +1,17 @@
+# The copy of a growing memfd had an earlier size than its contents
+
+Found by a model that read the code.
+
+**Symptom.** The header of a clone's memfd recorded a size beyond its end.
+
+**Cause.** The size was read once, before the contents were stabilized.
+
+**Fix.** Memory objects now use the growing copy of volatile files. Refusing a new size would refuse a parent whose
+child appends to a temporary file.
+
+Open: bytes that another process changes and changes back can pass for stable
+(`shared_memory_that_changes_back_is_torn.sh`). More passes would lower the probability, and refuse parents with a
+progress counter. Stopping the writers is impossible in general, and no kernel interface write-protects a file for all
+its mappings.
+
+**Test.** `tests/state/growing_memfd.c`. It failed on the old code.

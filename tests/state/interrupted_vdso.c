@@ -1,0 +1,49 @@
+/* A signal handler has interrupted the vDSO where another CPU model starts no instruction. In a
+ * clone, the handler returns to another address. The handler itself puts that state in its frame.
+ */
+#include <elf.h>
+#include <sys/auxv.h>
+#include <ucontext.h>
+
+#include "state.h"
+
+static greg_t interrupted_address;
+static greg_t* _Atomic saved_address;
+
+/* Returns the second instruction of "lfence; rdtsc", "rdtscp; nop" or "rdtsc; nop". */
+static greg_t find_patched_instruction(void) {
+  /* NOLINTNEXTLINE(performance-no-int-to-ptr) */
+  const Elf64_Ehdr* vdso = (const Elf64_Ehdr*)getauxval(AT_SYSINFO_EHDR);
+  const char* sequences[] = {"\x0f\xae\xe8\x0f\x31", "\x0f\x01\xf9\x66\x90",
+                             "\x0f\x31\x0f\x1f\x00"};
+  for (int index = 0; index < 3; ++index) {
+    const char* match = memmem(vdso, vdso->e_shoff, sequences[index], 5);
+    if (match != NULL) return (greg_t)match + (index < 2 ? 3 : 2);
+  }
+  return 0;
+}
+
+static void wait_in_handler(int number, siginfo_t* information, void* context) {
+  (void)number, (void)information;
+  greg_t* address = &((ucontext_t*)context)->uc_mcontext.gregs[REG_RIP];
+  *address = interrupted_address;
+  saved_address = address;
+  while (true) pause();
+}
+
+static void* raise_signal(void* argument) { return raise(SIGUSR1) == 0 ? argument : NULL; }
+
+static void verify(bool is_clone) {
+  const long distance_bytes = labs((long)(*saved_address - interrupted_address));
+  EXPECT(is_clone ? distance_bytes == 2 || distance_bytes == 3 : distance_bytes == 0);
+}
+
+int main(void) {
+  interrupted_address = find_patched_instruction();
+  EXPECT(interrupted_address != 0);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = wait_in_handler, .sa_flags = SA_SIGINFO},
+            NULL);
+  start_thread(raise_signal, NULL);
+  while (saved_address == NULL) sched_yield();
+  fork_and_verify(verify);
+}
