@@ -19,7 +19,7 @@ test_packages=(
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
-  busybox-static ncbi-blast+ pbzip2 python3-pysam vsearch
+  busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
   munge slurm-wlm snakemake
   bubblewrap ca-certificates e2fsprogs kmod qemu-system-x86 strace systemd
   curl git isal lz4 man-db patchelf zstd

@@ -10,6 +10,9 @@ Found by a tester (a model), area `review_clients`: `python_map_loses_write_in_e
 identifies the C++ stream by its `type_info`. Clones then compare its pending bytes and its state. The first version found its own copy of
 the object in the search buffer.
 
+The tester of area `pipelines` found the same loss with h5py and zstandard. HDF5 files are now flushed in the parent and after each task,
+and zstandard's `write` checks its descriptor. Two cases of `test_write_into_the_buffer_of_a_library_fails` failed on the old code.
+
 **Open.** A buffer that the program defines, such as a string that it writes out later, cannot be told from any other object that an item
 may change, like a cache. Running the destructors in a child of the clone would reveal some, but would also delete the parent's temporary
 files. Refusing all parents with an unexplained writable descriptor would refuse ordinary ones, and miss a file that is opened later.

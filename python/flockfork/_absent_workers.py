@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import gc
 import mmap
 import sys
 import threading
@@ -25,12 +26,12 @@ def forget_absent_workers(semaphores: list[range]) -> None:
     _abandon_imports()
     _detach_multiprocessing()
     _protect_semaphores(semaphores)
-    _guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", _reset_executor)
-    _guard_method("concurrent.futures.process", "ProcessPoolExecutor", "submit", _check_executor)
-    _guard_method("multiprocessing.pool", "Pool", "_check_running", _check_pool)
+    guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", _reset_executor)
+    guard_method("concurrent.futures.process", "ProcessPoolExecutor", "submit", _check_executor)
+    guard_method("multiprocessing.pool", "Pool", "_check_running", _check_pool)
 
 
-def _guard_method(module: str, class_name: str, name: str, guard: Callable[[Any], None]) -> None:
+def guard_method(module: str, class_name: str, name: str, guard: Callable[[Any], None]) -> None:
     if (owner := getattr(sys.modules.get(module), class_name, None)) is None:
         return
     method = getattr(owner, name)
@@ -39,7 +40,8 @@ def _guard_method(module: str, class_name: str, name: str, guard: Callable[[Any]
         guard(self)
         return method(self, *arguments, **keywords)
 
-    setattr(owner, name, call_method)
+    gc.get_referents(vars(owner))[0][name] = call_method  # setattr refuses an extension type.
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
 
 
 def _reset_executor(executor: Any) -> None:

@@ -5,7 +5,7 @@ image. The error is no ImportError, which would silently select a fallback for a
 import os
 import sys
 from collections.abc import Sequence
-from importlib.machinery import PathFinder
+from importlib.machinery import PathFinder, all_suffixes
 
 
 class _ImportGuard:
@@ -16,22 +16,21 @@ class _ImportGuard:
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> None:
         for directory in sys.path if path is None else path:
-            if self._may_parent_import(name, directory) and not os.access(directory, os.R_OK):
-                raise RuntimeError(
-                    f"cannot import {name} in a clone, which lacks the parent's directory "
-                    f"{directory}; import {name} before the fork"
-                )
             if PathFinder.find_spec(name, [directory]) is not None:
                 return
+            if self._may_parent_import(name, directory):
+                raise RuntimeError(
+                    f"cannot import {name} in a clone, which lacks the parent's directory "
+                    f"{directory} or the module in it; import {name} before the fork"
+                )
 
     def _may_parent_import(self, name: str, directory: str) -> bool:
         package_name, _, submodule_name = name.partition(".")
         if not submodule_name:
             return name in self.module_names_by_directory.get(directory, ())
-        return any(
+        return not os.access(directory, os.R_OK) and any(
             package_name in names and f"{directory}/".startswith(f"{root}/{package_name}/")
             for root, names in self.module_names_by_directory.items()
-            if not os.access(root, os.R_OK)
         )
 
 
@@ -39,14 +38,14 @@ _GUARD = _ImportGuard()
 
 
 def record_module_names() -> None:
-    """Call it in the parent. It lists each directory of sys.path once."""
+    """Call it in the parent. It lists each directory of sys.path once, except the current one."""
+    _GUARD.module_names_by_directory.pop("", None)
     directories = {entry for entry in sys.path if isinstance(entry, str)}
     for directory in directories - _GUARD.module_names_by_directory.keys():
-        try:
-            file_names = os.listdir(directory)
-        except OSError:
-            file_names = []
-        _GUARD.module_names_by_directory[directory] = {name.split(".")[0] for name in file_names}
+        _, package_names, file_names = next(os.walk(directory or "."), ("", [], []))
+        parts = (name.partition(".") for name in file_names)
+        names = {stem for stem, dot, suffix in parts if dot + suffix in all_suffixes()}
+        _GUARD.module_names_by_directory[directory] = names.union(package_names)
 
 
 def install_import_guard() -> None:

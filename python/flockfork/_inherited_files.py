@@ -14,6 +14,7 @@ import weakref
 from types import SimpleNamespace
 from typing import Any
 
+from ._extension_files import ExtensionFiles
 from ._fork_hooks import unfreeze_objects
 from ._instance_search import find_instances, list_subclasses
 from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
@@ -97,6 +98,7 @@ class InheritedFiles:
         self._other_outputs = [
             file for file in files if id(file) not in known_ids and is_output_file(file)
         ]
+        self.extension_files = ExtensionFiles(files)
         self._writers: list[Any] = []
         for file in (*self._text_files, *self._buffers):
             with _ignore_errors:
@@ -148,6 +150,7 @@ class InheritedFiles:
                     file.reconfigure(write_through=True)
                 elif file.writable():
                     self._writers.append(file)
+        self.extension_files.detach_files()
         self._library_buffers = LibraryBuffers(
             self._other_outputs, self._connections, self._cpp_buffers
         )
@@ -162,4 +165,5 @@ class InheritedFiles:
                 if error.errno == errno.ESPIPE:  # Mode "a+" seeks in the log after the write.
                     continue
                 raise create_write_error(getattr(file, "name", None)) from error
+        self.extension_files.check_unwritten()
         self._library_buffers.check_unwritten()

@@ -35,6 +35,7 @@ class ForkRequest:
     memory_mib: int
     clone_hosts: str
     scratch_views: list[memoryview]
+    flags: int = 0
 
     def __post_init__(self) -> None:
         if self.clone_count < 1:
@@ -55,7 +56,7 @@ class ForkRequest:
         functions = (posix.fork, prepare_child)
         results: Iterator[int] = filter(None, map(methodcaller("__call__"), functions))
         attributes = ForkAttributes(
-            flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS,
+            flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS | self.flags,
             core_count=convert_to_uint32("core_count", self.core_count),
             memory_bytes=self.memory_mib << 20,
             clone_hosts=self.clone_hosts.encode() or None,

@@ -31,6 +31,7 @@ _MAX_OUTSTANDING_TASK_COUNT = 32768
 _RECOVERY_TIMEOUT_SECONDS = 15.0
 _RECOVERY_INTERVAL_SECONDS = 0.2
 _CONNECTION_ERRNOS = (errno.ECONNRESET, errno.ECONNREFUSED)
+_IGNORE_DRAIN_FLAG = 64  # From src/base/guest_protocol.h.
 _RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/base/task_protocol.h.
 
 
@@ -122,7 +123,9 @@ class MapJob:
         assert self._retained_process is not None
         self._close_lost_fork()
         self._remaining_indices = indices
-        self._request = dataclasses.replace(self._request, queue_timeout=queue_timeout)
+        self._request = dataclasses.replace(
+            self._request, queue_timeout=queue_timeout, flags=_IGNORE_DRAIN_FLAG
+        )
         self._fork_clones(TaskQueueAddress.from_buffer_copy(address))
         self._retained_process.shared_state.check_unchanged()
 

@@ -3,7 +3,6 @@
 import gc
 import os
 import pickle
-import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -26,7 +25,7 @@ class Worker:
     files: InheritedFiles
     output: CloneOutput
     semaphores: list[range] = field(default_factory=list_semaphores)
-    parent_thread_count: int = field(default_factory=lambda: len(sys._current_frames()))
+    parent_thread_count: int = field(default_factory=lambda: len(os.listdir("/proc/self/task")))
 
     def prepare_clone(self) -> None:
         gc.freeze()  # A full collection would fetch every inherited container.
@@ -50,6 +49,7 @@ class Worker:
         except BaseException as error:  # SystemExit is the item's outcome too.
             if os.getpid() != clone_pid:  # A child that the item has forked is exiting.
                 raise
+            self.files.extension_files.explain_error(error)
             failure = describe_failure(item_index, error)
         try:  # The clone can be ended once the parent has the output.
             flush_c_stdout()

@@ -204,7 +204,10 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
     "file = type('Writer', (), dict.fromkeys(['write', 'flush', 'close']))();"
     "file.output, file.data, file.offset = open('out', 'wb'), bytearray(9), 0;"
     "write = lambda: setattr(file, 'offset', file.offset + 1)",
-], ids=["stdio", "tarfile", "zipfile", "sqlite", "subclass", "sam", "bam", "attached", "offset"])
+    "import h5py; data = h5py.File('out', 'w').create_dataset('a', (9,));"
+    "write = lambda: data.__setitem__(0, 1)",
+    "import zstandard; file = zstandard.open('out', 'wb'); write = lambda: file.write(b'x')",
+], ids="stdio tarfile zipfile sqlite subclass sam bam attached offset hdf5 zstandard".split())
 def test_write_into_the_buffer_of_a_library_fails(run_script, setup):
     run_script(f"""
         import ctypes, io, pysam, sqlite3, tarfile, zipfile
@@ -362,6 +365,36 @@ def test_wait_for_an_absent_thread_fails(run_script):
             threading.Timer(seconds, requests.put, [7]).start()
             return requests.get()
         assert map_items(wait_for_own_thread, [5]) == [7]
+    """)
+
+
+def test_reader_with_threads_of_htslib_fails(run_script):
+    run_script("""
+        import pysam
+        with pysam.AlignmentFile("a.bam", "wb", header=dict(SQ=[dict(SN="a", LN=9)])) as file:
+            line = "r 0 a 1 0 1M * 0 0 A *".replace(" ", "\\t")
+            file.write(pysam.AlignedSegment.fromstring(line, file.header))
+        pysam.index("a.bam")
+        plain, threaded = (pysam.AlignmentFile("a.bam", threads=count) for count in (1, 2))
+        assert map_items(plain.count, ["a"]) == [1]
+        for read in (threaded.count, lambda _: len(list(threaded))):
+            with raises(ValueError, match="pysam file with threads"):
+                map_items(read, ["a"])
+        assert threaded.count("a") == 1
+    """)
+
+
+def test_module_that_only_the_parent_has_found_is_no_import_error(run_script):
+    run_script("""
+        for name in ("settings.py", "notes.txt", "old.2.py"):
+            open(name, "w").close()
+        os.mkdir("tool.d")
+        sys.path[0] = os.getcwd()
+        for name in ("notes", "old", "tool"):
+            with raises(ImportError):
+                map_items(__import__, [name])
+        with raises(RuntimeError, match="import settings before the fork"):
+            map_items(lambda name: (os.system("rm -f settings.py"), __import__(name)), ["settings"])
     """)
 
 

@@ -100,6 +100,17 @@ def test_mapped_write_of_another_process_fails_the_job(run_script, directory):
     """)
 
 
+def test_accepted_job_forks_again_on_a_draining_host(run_script):
+    run_script("""
+        def drain_host():
+            drain = subprocess.Popen([sys.argv[1], "drain", "host0"])
+            while b"draining" not in subprocess.check_output([sys.argv[1], "hosts"]):
+                time.sleep(0.05)
+            drain.kill()
+        assert map_across_restart(int, drain_host) == [0, 0]
+    """)
+
+
 def test_job_waits_for_a_daemon_that_stays_down(run_script):
     run_script("""
         def restart_daemon():
