@@ -40,8 +40,8 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
 }
 
 // Returns the replies of the draining hosts that answer, by host name.
-absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(ChannelPool& channels,
-                                                          std::vector<KnownHost> hosts) {
+absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(
+    ChannelPool& channels, std::vector<KnownHost> hosts) {
   std::erase_if(hosts,
                 [](const KnownHost& host) { return !host.is_up || !host.record.is_draining(); });
   std::vector<proto::AnnounceDrainReply> replies(hosts.size());
@@ -74,9 +74,10 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
     proto::HostStatus& host = hosts.emplace_back();
     host.set_is_up(known_host.is_up);
     // Also without a lease: the host's clones run until the ledger shows their end.
-    host.set_clone_count(
-        std::max(loads[reference.incarnation()].clone_count, replies[reference.name()].clone_count()));
-    host.set_served_fork_count(std::max(loads[reference.incarnation()].served_fork_count, replies[reference.name()].task_queue_count()));
+    host.set_clone_count(std::max(loads[reference.incarnation()].clone_count,
+                                  replies[reference.name()].clone_count()));
+    host.set_served_fork_count(std::max(loads[reference.incarnation()].served_fork_count,
+                                        replies[reference.name()].task_queue_count()));
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));

@@ -190,7 +190,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
   ControlService control(context, table, StartSlurmEnforcement(context, table),
-                         std::bind_front(&TaskService::ReadDemand, &tasks), std::bind_front(&TaskService::CountUsedQueues, &tasks));
+                         std::bind_front(&TaskService::ReadDemand, &tasks),
+                         std::bind_front(&TaskService::CountUsedQueues, &tasks));
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });

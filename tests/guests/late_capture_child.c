@@ -16,7 +16,8 @@ static pid_t fork_late(void) {
 
 int main(void) {
   const ff_fork_options options = {.clone_count = 1, .timeout_ms = 20};
-  const ff_fork_attributes attributes = {.flags = FF_FORK_CALLING_THREAD, .fork_function = fork_late};
+  const ff_fork_attributes attributes = {.flags = FF_FORK_CALLING_THREAD,
+                                         .fork_function = fork_late};
   connection_fd = dup(STDOUT_FILENO); /* The call's socket gets the lowest free number. */
   close(connection_fd);
   for (int index = 0; index < 30; ++index) {

@@ -96,7 +96,8 @@ void GrowthScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   if (clone_count == 0) return RequestHosts(0);
   CoordinatorIo::RestartRequest request = MakeRestartRequest(options_, state, clone_count, now);
   // A restore can need longer than the first timeout.
-  request.deadline += (request.deadline - now) * std::min(timed_out_round_count_, kMaxTimeoutExtensionCount);
+  request.deadline +=
+      (request.deadline - now) * std::min(timed_out_round_count_, kMaxTimeoutExtensionCount);
   request.grant = std::move(grant);
   round_ = {.previous_clone_count = state.record.clone_hosts_size(), .intended_count = clone_count};
   io_.StartRestart(std::move(request),
@@ -107,7 +108,8 @@ void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::H
                                            TimePoint now) {
   const bool is_complete = hosts.ok() && hosts->size() == round_->intended_count;
   failed_round_count_ = is_complete ? 0 : failed_round_count_ + 1;
-  timed_out_round_count_ = absl::IsDeadlineExceeded(hosts.status()) ? timed_out_round_count_ + 1 : 0;
+  timed_out_round_count_ =
+      absl::IsDeadlineExceeded(hosts.status()) ? timed_out_round_count_ + 1 : 0;
   if (hosts.ok()) {
     round_->hosts = *hosts;
     round_->write_deadline = now + kWriteTimeout;

@@ -18,7 +18,8 @@ class ControlService final : public proto::Control::Service {
       : context_(context),
         table_(table),
         check_owner_(std::move(check_owner)),
-        read_demand_(std::move(read_demand)), count_task_queues_(std::move(count_task_queues)) {}
+        read_demand_(std::move(read_demand)),
+        count_task_queues_(std::move(count_task_queues)) {}
 
   grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
                             proto::ReserveCloneReply* reply) override;

@@ -79,7 +79,8 @@ absl::Status CloneProvisioner::UpdateImageSize(uint64_t image_bytes) {
   if (!hosts.ok()) return absl::OkStatus();
   const Placement placement = RankHosts(*hosts, /*usage=*/{}, request_.placement);
   if (placement.candidates.size() >= request_.min_clone_count ||
-      (!request_.is_elastic && RankHosts(*hosts, /*usage=*/{}, estimate).candidates.size() < request_.min_clone_count) ||
+      (!request_.is_elastic &&
+       RankHosts(*hosts, /*usage=*/{}, estimate).candidates.size() < request_.min_clone_count) ||
       CanKnownHostsSuffice()) {
     return absl::OkStatus();
   }
@@ -130,7 +131,8 @@ absl::StatusOr<std::vector<proto::HostReference>> CloneProvisioner::RestoreClone
   FF_RETURN_IF_ERROR(RunSelector(HostSelector::Stage::kRestored));
   std::vector<proto::HostReference> hosts = selector_.GetRestoredHosts();
   if (const size_t slow_host_count = selector_.CountSlowHosts(); slow_host_count > 0) {
-    spdlog::info("fork_id={} sought spares for slow_host_count={}", request_.fork_id, slow_host_count);
+    spdlog::info("fork_id={} sought spares for slow_host_count={}", request_.fork_id,
+                 slow_host_count);
   }
   context_.parent_history.AddHosts(image.spec.generation_id(), hosts);
   return hosts;

@@ -36,8 +36,8 @@ std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
   if (progress.arrived_count >= options_.clone_count) return absl::OkStatus();
   for (const auto& [id, reservation] : reservations_) {
     if (!IsSlow(reservation, now)) continue;
- slow_host_names_.insert(reservation.host.name());
- io_.BypassForwarder(reservation);
+    slow_host_names_.insert(reservation.host.name());
+    io_.BypassForwarder(reservation);
   }
   const size_t active_count = progress.arrived_count + progress.pending_count - progress.slow_count;
   if (active_count < options_.clone_count) {
