@@ -67,7 +67,9 @@ start_service() {
 start_store() {
   local config_path=$data_directory/store/flockforkd.toml
   write_host_files store
-  if $is_new_pool; then flockfork store init --config "$config_path"; fi
+  if $is_new_pool && [[ ! -d $data_directory/store/data/etcd/member ]]; then
+    flockfork store init --config "$config_path"
+  fi
   start_service store flockfork store run --config "$config_path"
 }
 

@@ -99,7 +99,11 @@ absl::StatusOr<UniqueFd> MemberFiles::LockMember() const {
   std::filesystem::create_directories(position_path_.parent_path());
   UniqueFd lock(open(position_path_.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!lock.IsValid()) return MakeErrnoError("cannot open %s", position_path_.string());
-  if (flock(lock.Get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  // An etcd that 0.4.0 has started holds only its own lock, on the database.
+  const UniqueFd database(open((GetMemberDirectory() / "snap/db").c_str(), O_RDONLY | O_CLOEXEC));
+  const bool is_database_open =
+      flock(database.Get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  if (!is_database_open && flock(lock.Get(), LOCK_EX | LOCK_NB) == 0) return lock;
   return absl::FailedPreconditionError(absl::StrFormat(
       "the etcd member in %s is running; stop flockfork-store first", directory_.string()));
 }

@@ -29,5 +29,9 @@ def test_bundle_starts_a_pool_that_forks(create_pool, tmp_path):
     for start in starts:
         assert (start.communicate(timeout=180)[1], start.returncode) == ("", 0)
 
+    name = next(iter(addresses))
+    repetition = start_on_machine(0, *command, "--name", name, "--data-directory", tmp_path / name)
+    assert (repetition.communicate(timeout=180)[1], repetition.returncode) == ("", 0)
+
     parent = start_on_machine(0, bundle / "bin/flockfork", "run", "--", bundle / "bin/hello")
     assert parent.communicate(timeout=120) == ("sum = 499999500000\n", "")

@@ -54,6 +54,7 @@ def test_logs_hold_both_streams_of_each_clone(shared_pool):
     assert shared_pool.run_command("logs", fork_id).stdout == "".join(
         f"==> clone {number}, attempt 1 <==\n{log}" for number, log in logs.items()
     )
+    assert "clone 10" in shared_pool.run_command("logs", fork_id, "010", check=False).stderr
     refused = shared_pool.run_command("logs", fork_id, 3, check=False)
     assert refused.stderr == f"flockfork: fork {fork_id} has clones 1 to 2 and no clone 3\n"
 

@@ -1,6 +1,5 @@
 """A complete standby serves all of each file that the parent had open."""
 
-import hashlib
 import os
 import sys
 import time

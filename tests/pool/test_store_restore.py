@@ -313,12 +313,13 @@ def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
 
 
 def start_member_of_0_4_0(pool, store):
-    """Runs etcd as `store run` of 0.4.0 does: with no report port, position file or address file."""
+    """Runs etcd as `store run` of 0.4.0 does: with no report port, position or address file."""
     address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[store]
     (pool.get_data_directory(store) / "etcd/address").unlink()
     command = ["etcd", f"--name={address}", "--data-dir=data/etcd", "--pre-vote=true"]
     command += ["--initial-cluster-state=existing", "--enable-grpc-gateway=false", "--logger=zap"]
-    for option, port in [("listen-client", 2379), ("advertise-client", 2379), ("listen-peer", 2380)]:
+    ports = {"listen-client": 2379, "advertise-client": 2379, "listen-peer": 2380}
+    for option, port in ports.items():
         command.append(f"--{option}-urls=https://{address}:{port}")
     for prefix in ("--", "--peer-"):
         command += [f"{prefix}client-cert-auth=true", f"{prefix}trusted-ca-file=ca.crt"]
@@ -336,6 +337,8 @@ def test_members_of_0_4_0_are_upgraded_in_any_groups(create_pool, steps):
     for step in steps.split():
         put = ("put", "key", step, "--command-timeout=2s")
         wait_until(lambda: pool.run_etcdctl("store2", *put, check=False))
+        init = ("store", "init", "--config", pool.directory / "store2/flockforkd.toml")
+        assert step != "012" or "is running" in pool.run_command(*init, check=False).stderr
         stores = ",".join(f"store{index}" for index in step)
         pool.inject_fault(stores, "kill")
         pool.inject_fault(stores, "restart")

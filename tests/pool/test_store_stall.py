@@ -10,7 +10,8 @@ from test_store_restore import STORES, is_follower
 def stall_disk(pool, store):
     command = ["strace", "--follow-forks", "--output=/dev/null", "--trace=fdatasync"]
     command += ["--inject=fdatasync:delay_enter=1000s", f"--attach={pool.get_daemon_pid(store)}"]
-    assert "attached" in pool.start_command("local", "exec", store, "--", *command).stderr.readline()
+    tracer = pool.start_command("local", "exec", store, "--", *command)
+    assert "attached" in tracer.stderr.readline()
     other_store = min(set(STORES) - {store})
     put = ("put", "key", "value", "--command-timeout=2s")
     wait_until(lambda: pool.run_etcdctl(other_store, *put, check=False))

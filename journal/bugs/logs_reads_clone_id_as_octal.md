@@ -1,0 +1,11 @@
+# `logs` read a clone ID with a leading zero as octal
+
+**Found by.** A tester (a model), area `administration`, without a script.
+
+**Symptom.** `logs FORK_ID 010` printed the log of clone 8.
+
+**Cause.** CLI11 parses integers with base 0.
+
+**Fix.** Leading zeros are removed first.
+
+**Test.** An assertion about `logs` in `tests/pool/test_job_commands.py`. It was not run on the old code.

@@ -1,0 +1,11 @@
+# `start-host.sh --new-pool` failed when it was repeated
+
+**Found by.** A tester (a model), area `administration`, as a lead.
+
+**Symptom.** The script promises to restart whatever has ended, but stopped at `store init`.
+
+**Cause.** It ran that command although the member had data.
+
+**Fix.** It runs it only for a member without data.
+
+**Test.** A second call in `tests/local/test_bundle.py`. It was not run on the old code.
