@@ -137,14 +137,17 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
   const RangeSet zero_ranges = untouched_ranges->Unite(hinted_ranges).Unite(guard_ranges);
   FF_RETURN_IF_ERROR(DescribeLayout(snapshot, zero_ranges));
   // The daemon itself keeps the PID namespace of a clone.
-  if (!is_clone &&
-      NeedsSnapshotExitHold(request_.parent_pid != 0 ? request_.parent_pid : request_.guest.pid)) {
+  const bool needs_hold =
+      NeedsSnapshotExitHold(request_.parent_pid != 0 ? request_.parent_pid : request_.guest.pid);
+  if (!is_clone && (needs_hold || CanCgroupEndBeforeDaemon(snapshot->GetPid()))) {
     std::vector<AddressRange> ranges;
     for (const proto::MemoryExtent& extent : descriptor_.layout().memory_extents()) {
       ranges.push_back({extent.address(), extent.page_count() * kPageSize});
     }
-    FF_RETURN_IF_ERROR(snapshot->HoldAtExit(request_.guest.uid,
-                                            RangeSet(std::move(ranges)).Subtract(zero_ranges)));
+    absl::Status status =
+        snapshot->HoldAtExit(request_.guest.uid, RangeSet(std::move(ranges)).Subtract(zero_ranges));
+    // Outside a container, the snapshot survives an ordinary exit of the parent without the hold.
+    if (needs_hold && !status.ok()) return status;
   }
   // A page that is partly scratch differs from the snapshot's.
   const RangeSet altered_ranges =

@@ -1,10 +1,12 @@
-"""The end of a parent's PID namespace kills its snapshot, whose pages the clones still need."""
+"""The end of a parent's PID namespace or cgroup kills its snapshot, whose pages clones still need."""
 
 import contextlib
 import ctypes
 import os
 import signal
+import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -77,6 +79,31 @@ def test_clone_fetches_pages_after_the_sandbox_has_ended(
     outcome = pool.run_command("wait", fork_id, check=not is_memory_discarded)
     log = pool.run_command("logs", fork_id).stdout
     assert "different" not in log and ("equal" in log or "page source lost" in outcome.stderr)
+
+
+@pytest.fixture
+def child_cgroup():
+    """A cgroup of version 2 below this process's own."""
+    command = ["findmnt", "--types=cgroup2", "--first-only", "--noheadings", "--output=TARGET"]
+    root = subprocess.check_output(command, text=True).strip()
+    own_path = Path("/proc/self/cgroup").read_text().partition("0::")[2].strip()
+    cgroup = Path(tempfile.mkdtemp(prefix="flockfork-test-", dir=root + own_path))
+    yield cgroup
+    wait_until(lambda: "populated 0" in (cgroup / "cgroup.events").read_text())
+    cgroup.rmdir()
+
+
+def test_clone_fetches_pages_after_its_parents_cgroup_has_ended(child_cgroup, create_pool, tmp_path):
+    pool = create_pool(2, settings={"standby": False, "source_timeout_seconds": 30})
+    (tmp_path / "data").write_bytes(bytes(32 << 20))
+    launcher = ["sh", "-c", f'echo $$ >{child_cgroup}/cgroup.procs && exec "$@"', "sh"]
+    parent = pool.start_command("run", "--", *launcher, sys.executable, "-c", SCRIPT, cwd=tmp_path)
+    assert (line := parent.stdout.readline()), parent.communicate()[1]
+    (child_cgroup / "cgroup.kill").write_text("1")
+    wait_until(lambda: not (child_cgroup / "cgroup.procs").read_text())
+    (tmp_path / "gate").touch()
+    pool.run_command("wait", line.split()[0])
+    assert "equal" in pool.run_command("logs", line.split()[0]).stdout
 
 
 def test_job_ends_when_its_command_is_killed_as_the_init_process(shared_pool, tmp_path):

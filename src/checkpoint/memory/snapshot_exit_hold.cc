@@ -1,9 +1,11 @@
 #include "checkpoint/memory/snapshot_exit_hold.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <future>
 
 #include "base/procfs.h"
@@ -106,6 +108,17 @@ absl::Status SnapshotExitHold::CheckMemoryIsIntact() const {
 bool NeedsSnapshotExitHold(pid_t parent_pid) {
   const auto read_namespace = [](pid_t pid) { return ReadProcLink(pid, "ns/pid").value_or(""); };
   return read_namespace(parent_pid) != read_namespace(getpid());
+}
+
+bool CanCgroupEndBeforeDaemon(pid_t pid) {
+  const auto read_cgroups = [](pid_t process) -> std::vector<std::string> {
+    return absl::StrSplit(ReadProcFile(process, "cgroup").value_or(""), '\n', absl::SkipEmpty());
+  };
+  // Each line has one hierarchy's ID, controllers and path.
+  const auto contains_cgroup = [](const std::string& outer, const std::string& inner) {
+    return (inner + "/").starts_with(outer.ends_with('/') ? outer : outer + "/");
+  };
+  return !std::ranges::equal(read_cgroups(pid), read_cgroups(getpid()), contains_cgroup);
 }
 
 }  // namespace flockfork

@@ -12,9 +12,9 @@
 
 namespace flockfork {
 
-// Keeps the memory of a snapshot process after the end of its container has killed it. The process
-// is traced, and stays in its exit stop, which precedes the release of its memory. The container
-// cannot end meanwhile, so the memory is copied and the process released. Thread-safe.
+// Keeps the memory of a snapshot process after the end of its container or cgroup has killed it.
+// The process is traced, and stays in its exit stop, which precedes the release of its memory. The
+// container cannot end meanwhile, so the memory is copied and the process released. Thread-safe.
 class SnapshotExitHold {
  public:
   // `pidfd` and `memory_fd`, the file /proc/`pid`/mem, must outlive the result. `uid` owns the
@@ -51,5 +51,7 @@ class SnapshotExitHold {
 
 // True if `parent_pid` is in a PID namespace below the daemon's.
 bool NeedsSnapshotExitHold(pid_t parent_pid);
+// True if `pid` is in a cgroup that does not contain the daemon, such as a Slurm step's.
+bool CanCgroupEndBeforeDaemon(pid_t pid);
 
 }  // namespace flockfork
