@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks the traffic bounds of docs/protocol.md on a local pool, through faults that affect all clones.
+"""Checks the traffic bounds of docs/protocol.md on a local pool, under faults.
 
 Each case prints a JSON line. The figures are the bytes on the hosts' links, in images, from the
 time at which the standby is complete. Needs root.
@@ -69,9 +69,12 @@ def measure_case(pool: LocalPool, case: Case, directory: Path) -> Figures:
     assert parent.stdout is not None
     fork_id = parent.stdout.readline().strip()
     assert fork_id, parent.communicate()[1]
-    (standby,) = wait_until(
-        lambda: pool.read_json("inspect", fork_id)["memory_servers"][1:], TIMEOUT_SECONDS
-    )
+
+    def find_standby() -> str | None:
+        servers = pool.read_json("inspect", fork_id)["memory_servers"]
+        return next((str(host) for host in servers if host != "host0"), None)
+
+    standby = wait_until(find_standby, TIMEOUT_SECONDS)
     initial_bytes = read_sent_bytes(pool)
 
     def count_sent_copies() -> dict[str, float]:

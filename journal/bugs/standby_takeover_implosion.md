@@ -26,3 +26,23 @@ host that catches up from one source waits for its turn.
 **Test.** `ImplosionTest` in `tests/simulator/implosion_test.cc`. All six cases failed before the fix.
 
 After these changes, 450 new seeds of `liveness_simulator` (150 each from 901000, 902000 and 903000) broke no bound.
+
+## On real daemons
+
+`tests/traffic_matrix.py`: 64 clones, 48 MiB, 100 Mbit/s, one run of each case. The machine's load was over 200 on 32 cores, so the times say little.
+Every clone verified every word. The bounds are 4 images for a server and 2 for each attempt; cached hosts have half of the image.
+
+| Fault | Fan-out | Hosts | Seconds | Images from the busier server | Images from all hosts, per attempt |
+|---|---|---|---|---|---|
+| takeover | multicast | cold | 10 | 0.81 | 0.05 |
+| takeover | multicast | cached | 7 | 0.62 | 0.21 |
+| takeover | relay | cold | 36 | 1.14 | 1.06 |
+| takeover | relay | cached | 9 | 0.64 | 0.55 |
+| partition | multicast | cold | 11 | 1.1 | 0.03 |
+| partition | multicast | cached | 8 | 0.9 | 0.34 |
+| partition | relay | cold | 30 | 1.46 | 1.34 |
+| partition | relay | cached | 10 | 0.77 | 0.56 |
+| restarts | multicast | cold | 18 | 2.32 | 0.07 |
+| restarts | multicast | cached | 15 | 2.16 | 0.04 |
+| restarts | relay | cold | 26 | 2.93 | 1.09 |
+| restarts | relay | cached | 16 | 1.81 | 0.6 |

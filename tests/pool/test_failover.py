@@ -344,6 +344,16 @@ def test_clones_finish_behind_a_path_that_drops_large_packets(create_pool, tmp_p
     assert read_results(fork, tmp_path) == {1: "intact", 2: "intact"}
 
 
+def test_clones_finish_if_their_hosts_cannot_relay_to_each_other(create_pool, tmp_path):
+    pool = create_pool(9, transport="relay", link_mbit=1000)
+    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}["host0"]
+    for index in range(1, 9):
+        pool.add_input_rules(f"host{index}", f"meta l4proto udp ip saddr != {address} drop")
+    pool.run_guest("scan_memory", tmp_path, 8, 128, 1, 1)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["0"] * 8
+    assert "open page_port between all hosts" in pool.read_daemon_log("host0")
+
+
 def test_clone_that_cannot_reach_its_task_queue_restarts_elsewhere(create_pool, tmp_path):
     pool = create_pool(3)
     program = (

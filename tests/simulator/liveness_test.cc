@@ -35,6 +35,16 @@ TEST_P(RandomScheduleTest, MeetsTheLivenessBounds) {
   ExpectLiveness(DrawLivenessScenario(GetParam()));
 }
 
+class LargeGroupScheduleTest : public testing::TestWithParam<int> {};
+
+// Multicast, the relay, and the relay on slow links with short queues.
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeGroupScheduleTest, testing::Values(8000000, 8000012, 8000052),
+                         testing::PrintToStringParamName());
+
+TEST_P(LargeGroupScheduleTest, MeetsTheLivenessBounds) {
+  ExpectLiveness(DrawLivenessScenario(GetParam(), /*clone_count=*/64));
+}
+
 // The parameters are whether multicast works, the new rate in Mbit/s, and the number of clones.
 class LinkDropTest : public testing::TestWithParam<std::tuple<bool, double, size_t>> {};
 

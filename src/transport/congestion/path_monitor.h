@@ -34,6 +34,7 @@ class PathMonitor {
   bool IsDegraded(TimePoint time) const { return IsInBackoff(time) || time < probation_end_time_; }
   // Orders degraded paths, mainly by their present symptoms.
   double GetSeverity() const;
+  void LimitBackoff(Duration max_backoff) { backoff_ = std::min(backoff_, max_backoff); }
 
  private:
   bool IsInBackoff(TimePoint time) const { return time < symptom_time_ + backoff_; }

@@ -18,6 +18,8 @@ constexpr double kSiblingRequestsPerDatagram = 0.4;
 // A burst of losses may have this many datagrams or bytes, whichever is more.
 constexpr size_t kSiblingBurstCount = 128;
 constexpr size_t kSiblingBurstBytes = 1 << 20;
+constexpr uint64_t kMinIsolatedRepairCount = 32;
+constexpr Duration kMinIsolatedDuration = 2s;
 constexpr Duration kActiveStreamDuration = 100ms;
 constexpr Duration kMaxSendQueueDuration = 1ms;
 constexpr Duration kSendQueuePollInterval = 500us;
@@ -72,6 +74,11 @@ std::optional<ByteBuffer> GroupClient::HandleDatagram(const InboundDatagram& dat
       std::min(sibling_request_budget_ + kSiblingRequestsPerDatagram, max_sibling_request_budget_);
   if (datagram.source == server_ && !datagram.header.hop.IsRepair()) {
     server_offset_us_ = ToWireTime(datagram.arrival_time) - datagram.header.hop.send_time_us;
+  }
+  if (datagram.source != server_ || datagram.is_multicast) {
+    server_repair_count_ = 0;
+  } else if (datagram.header.hop.route == Route::kRepair && server_repair_count_++ == 0) {
+    first_server_repair_time_ = context_.now;
   }
   if (datagram.is_multicast && !datagram.header.hop.IsRepair()) ++multicast_datagram_count_;
   history_.DiscardDatagramsBefore(result.new_fragment->GetStableSequence(datagram.header.sequence));
@@ -132,6 +139,9 @@ void GroupClient::RunDueActions(const proto::ReceiverStatus& status, uint64_t ba
   report.set_echo_time_us(ToWireTime(context_.now) - server_offset_us_);
   report.set_member_list_version(member_list_replica_.GetVersion());
   report.set_multicast_datagram_count(multicast_datagram_count_);
+  report.set_lacks_sibling_datagrams(server_repair_count_ >= kMinIsolatedRepairCount &&
+                                     context_.now - first_server_repair_time_ >
+                                         kMinIsolatedDuration);
   report.set_forward_backlog_bytes(forwarder_.GetBacklogBytes());
   context_.SendMessage(server_, message);
 }

@@ -76,6 +76,9 @@ class GroupClient {
   // Arrival time minus send time of the last datagram from the server itself.
   uint32_t server_offset_us_ = 0;
   bool is_status_due_ = true;
+  // Since the last datagram from a sibling or by multicast.
+  uint64_t server_repair_count_ = 0;
+  TimePoint first_server_repair_time_;
 };
 
 }  // namespace flockfork

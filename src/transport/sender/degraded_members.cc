@@ -14,6 +14,8 @@ constexpr Duration kMinRoundTripTolerance = 20ms;
 constexpr size_t kToleratedBurstBytes = 256 << 10;
 constexpr size_t kToleratedRepairBytes = 1 << 20;
 constexpr Duration kSilenceTolerance = 100ms;
+// One bad relay costs a large group little, but many outdated verdicts overload the other relays.
+constexpr Duration kMaxLargeGroupBackoff = 5s;
 
 // Removed hosts count too, since the only member may be the one with the degraded path.
 PathQuality FindMedianQuality(const HostStateMap& hosts, const FlowController& flow_controller,
@@ -49,6 +51,7 @@ void ComparePaths(HostStateMap& hosts, FlowController& flow_controller, bool is_
     const bool is_only_a_relay = members.contains(endpoint) && host.helped_count == 0;
     host.path.CompareWithMedian(
         median, is_short_queue_a_symptom && is_only_a_relay ? delay_target : tolerance, now);
+    if (hosts.size() > kMaxSmallGroupSize) host.path.LimitBackoff(kMaxLargeGroupBackoff);
   }
 }
 

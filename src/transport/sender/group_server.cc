@@ -1,5 +1,7 @@
 #include "transport/sender/group_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "transport/wire/pull_request.h"
@@ -15,6 +17,8 @@ constexpr size_t kMaxUnpacedBytes = 640 << 10;
 // While the group needs the link, unicast replies to removed and degraded hosts may take this
 // share.
 constexpr double kMaxUnicastRateShare = 0.01;
+constexpr Duration kRelayRetryInterval = 30s;
+constexpr Duration kRelayTrialDuration = 1s;
 
 }  // namespace
 
@@ -132,6 +136,7 @@ void GroupServer::RunDueActions(Wakeup& wakeup) {
   if (!membership_.IsAssembled()) return;
   if (!std::exchange(is_started_, true)) scheduler_.QueueInitialPages();
   if (stream_.GetLog().GetEndOffset().wire_bytes > kRetainedStartBytes) stream_.TrimLog();
+  CheckSiblingPaths();
   stream_.SetRelayed(IsRelayed());
   // Pages that were sent to nobody would have to be unicast to each host that joins later.
   if (!membership_.GetMemberList().empty()) stream_.RunDueActions(wakeup);
@@ -182,7 +187,25 @@ void GroupServer::SendRepair(const Repair& repair) {
 
 bool GroupServer::IsRelayed() const {
   return membership_.GetMemberList().size() > 1 && !membership_.IsMulticast() &&
-         context_.options.fan_out != FanOut::kUnicast;
+         context_.options.fan_out != FanOut::kUnicast && !are_members_isolated_;
+}
+
+// Behind a firewall or on isolated switch ports, members reach the server but not each other.
+void GroupServer::CheckSiblingPaths() {
+  if (context_.now < next_sibling_check_time_) return;
+  next_sibling_check_time_ = context_.now + kRelayTrialDuration;
+  if (std::exchange(are_members_isolated_, false) || !IsRelayed()) return;
+  const std::vector<Endpoint>& members = membership_.GetMemberList();
+  const size_t isolated_count = std::ranges::count_if(members, [&](Endpoint member) {
+    return membership_.GetHost(member).status.lacks_sibling_datagrams();
+  });
+  if (2 * isolated_count <= members.size()) return;
+  spdlog::warn(
+      "{} of {} receivers get no datagram from the others, so each is sent its own copy; open "
+      "page_port between all hosts",
+      isolated_count, members.size());
+  are_members_isolated_ = true;
+  next_sibling_check_time_ = context_.now + kRelayRetryInterval;
 }
 
 void GroupServer::SendDirectly(std::span<const SealedDatagram> datagrams, Route route) {

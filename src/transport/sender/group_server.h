@@ -43,6 +43,7 @@ class GroupServer final : private StreamSender::Delegate {
   bool IsUnicastLimited(Endpoint receiver) const;
   double GetUnicastRateLimit() const;
   bool IsRelayed() const;
+  void CheckSiblingPaths();
   // Sends to the multicast group or to each member.
   void SendDirectly(std::span<const SealedDatagram> datagrams, Route route);
   void SendToRelay(Endpoint relay, std::span<const SealedDatagram> datagrams, Route route,
@@ -56,6 +57,8 @@ class GroupServer final : private StreamSender::Delegate {
   TokenBucket unicast_bucket_{128};
   Pacer unicast_repair_pacer_;
   bool is_started_ = false;
+  bool are_members_isolated_ = false;
+  TimePoint next_sibling_check_time_;
 };
 
 }  // namespace flockfork
