@@ -27,9 +27,10 @@ absl::StatusOr<std::string_view> ArchiveDecoder::ReadText(std::span<char> buffer
 
 uint64_t ArchiveDecoder::GetStoredOffset() const {
   // libarchive counts an uncompressed chunk only when the next one is requested.
-  return archive_filter_count(archive_) == 1 ? read_byte_count_
-                                             : archive_filter_bytes(archive_, -1);
+  return IsCompressed() ? archive_filter_bytes(archive_, -1) : read_byte_count_;
 }
+
+bool ArchiveDecoder::IsCompressed() const { return archive_filter_count(archive_) != 1; }
 
 ssize_t ArchiveDecoder::ReadChunk(const void** data) {
   absl::StatusOr<SharedBytes> chunk = read_chunk_();

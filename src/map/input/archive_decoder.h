@@ -21,6 +21,8 @@ class ArchiveDecoder {
   absl::StatusOr<std::string_view> ReadText(std::span<char> buffer);
   uint64_t GetStoredOffset() const;
 
+  bool IsCompressed() const;
+
  private:
   ssize_t ReadChunk(const void** data);
   absl::Status OpenArchive();

@@ -56,6 +56,7 @@ absl::StatusOr<std::string_view> InputScanner::ReadText() {
         "the batch size (-K for bwa mem)",
         kMaxGzipBytesPerTask));
   }
+  is_compressed_ = block.is_compressed;
   unmarked_bgzf_end_ = block.unmarked_bgzf_end;
   const std::string_view text = block.text.bytes;
   if (!text.empty()) segment_builder_.AppendBlock(std::move(block));

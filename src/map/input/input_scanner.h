@@ -38,6 +38,7 @@ class InputScanner : private TextSource {
  private:
   absl::StatusOr<std::string_view> ReadText() override;
   std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const override { return unmarked_bgzf_end_; }
+  bool IsCompressed() const override { return is_compressed_; }
 
   void StartLane(size_t lane_index);
   void FinishSegment();
@@ -55,6 +56,7 @@ class InputScanner : private TextSource {
   SegmentBuilder segment_builder_;
   uint64_t cut_record_index_ = 0;
   std::optional<UnmarkedBgzfEnd> unmarked_bgzf_end_;
+  bool is_compressed_ = false;
 };
 
 }  // namespace flockfork

@@ -12,7 +12,9 @@ absl::StatusOr<TextBlock> LaneDecoder::ReadBlock(bool may_speculate) {
   if (gzip_.has_value()) return gzip_->ReadBlock();
   const std::shared_ptr<BlockBuffer> buffer = AllocateBlockBuffer();
   FF_ASSIGN_OR_RETURN(const std::string_view text, archive_->ReadText(*buffer));
-  return TextBlock{.text = {text, buffer}, .stored_end_offset = archive_->GetStoredOffset()};
+  return TextBlock{.text = {text, buffer},
+                   .stored_end_offset = archive_->GetStoredOffset(),
+                   .is_compressed = archive_->IsCompressed()};
 }
 
 absl::StatusOr<std::string_view> LaneDecoder::ReadText() {

@@ -22,6 +22,7 @@ class LaneDecoder : public TextSource {
   std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const override {
     return last_block_.unmarked_bgzf_end;
   }
+  bool IsCompressed() const override { return last_block_.is_compressed; }
 
   bool IsParallel() const { return parallel_gzip_.has_value(); }
 

@@ -11,12 +11,20 @@ absl::Status LineScanner::FillText() {
   while (unread_text_.empty() && !has_source_ended_) {
     FF_ASSIGN_OR_RETURN(unread_text_, source_.ReadText());
     has_source_ended_ = unread_text_.empty();
+    if (!has_source_ended_) is_piece_end_inside_line_ = unread_text_.back() != '\n';
     piece_end_offset_ += unread_text_.size();
     if (GetUnreadOffset() == 0 && unread_text_.starts_with(kByteOrderMark)) {
       unread_text_.remove_prefix(kByteOrderMark.size());
     }
   }
   return absl::OkStatus();
+}
+
+bool LineScanner::EndsAtFrameBoundary() const {
+  constexpr uint64_t kBinaryUnitBytes = 128 << 10;  // Of pzstd, pigz and pixz.
+  constexpr uint64_t kDecimalUnitBytes = 100'000;   // Of pbzip2.
+  return is_piece_end_inside_line_ && source_.IsCompressed() &&
+         (piece_end_offset_ % kBinaryUnitBytes == 0 || piece_end_offset_ % kDecimalUnitBytes == 0);
 }
 
 absl::Status LineScanner::ReadLine() {

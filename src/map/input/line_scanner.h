@@ -20,6 +20,7 @@ class TextSource {
 
   // Valid at the end.
   virtual std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return std::nullopt; }
+  virtual bool IsCompressed() const { return false; }
 };
 
 class StringSource : public TextSource {
@@ -56,6 +57,9 @@ class LineScanner {
   uint64_t GetOffset() const { return line_.has_value() ? line_offset_ : GetUnreadOffset(); }
   const absl::Status& GetStatus() const { return status_; }
   std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return source_.GetUnmarkedBgzfEnd(); }
+  // Valid at the end. Returns whether compressed text ends inside a line, at a size at which a
+  // parallel compressor ends a frame.
+  bool EndsAtFrameBoundary() const;
 
  private:
   static std::string_view StripCarriageReturns(std::string_view line) {
@@ -82,6 +86,7 @@ class LineScanner {
   std::string_view unread_text_;  // A suffix of the source's last piece.
   uint64_t piece_end_offset_ = 0;
   bool has_source_ended_ = false;
+  bool is_piece_end_inside_line_ = false;
   std::string joined_line_;  // Holds a line that continues in another piece.
   std::optional<std::string_view> line_;
   uint64_t line_offset_ = 0;

@@ -65,6 +65,12 @@ absl::StatusOr<bool> RecordParser::FindRecord() {
 absl::Status RecordParser::CheckFileEnd() const {
   constexpr size_t kMaxBlockBytes = 65280;
   constexpr size_t kLengthMarginBytes = 280;
+  if (IsFasta() && lines_.EndsAtFrameBoundary()) {
+    return MakeRecordError(absl::StrFormat(
+        "the file seems truncated: it ends inside a line after exactly %d bytes of text, where a "
+        "compressor ends a frame; if it is complete, decompress it",
+        GetOffset()));
+  }
   const std::optional<UnmarkedBgzfEnd> end = lines_.GetUnmarkedBgzfEnd();
   if (!end.has_value()) return absl::OkStatus();
   const bool is_block_full =

@@ -146,6 +146,15 @@ TEST(RecordParserTest, NamesRecordAtWhichGzipIsTruncated) {
             "reads: record 3: the file is truncated: the gzip stream ends unexpectedly");
 }
 
+TEST(RecordParserTest, RejectsCompressedFastaThatEndsInsideALineAtAFrameSize) {
+  for (const size_t text_bytes : {900'000, 1 << 20}) {
+    const std::string text = ">a\n" + std::string(text_bytes - 3, 'A');
+    EXPECT_THAT(NormalizeFile(CompressMember(text)).substr(0, 99), HasSubstr("truncated"));
+    EXPECT_TRUE(NormalizeFile(text) == text + "\n");
+    EXPECT_TRUE(NormalizeFile(CompressMember(text) + CompressMember("C")) == text + "C\n");
+  }
+}
+
 TEST(RecordParserTest, RejectsBgzfWithoutEndMarkerThatHasNoRoomForAnotherRecord) {
   const std::string bases(15'000, 'A');
   for (const std::string& record : {">a\n" + bases + "\n", "@a\n" + bases + "\n+\n" + bases + "\n",

@@ -19,6 +19,8 @@ struct TextBlock {
   uint64_t stored_end_offset = 0;                    // How much of the file has been decoded.
   std::optional<UnmarkedBgzfEnd> unmarked_bgzf_end;  // Valid at the end of the lane.
 
+  bool is_compressed = true;  // Valid at the end of the lane.
+
   // The gzip data from which a worker gets the text. Empty if the lane is not gzip.
   std::vector<SharedBytes> gzip_parts;
   std::string gzip_checkpoint;
