@@ -100,16 +100,18 @@ int AdviseStaticData(dl_phdr_info* object, size_t /*size*/, void* /*context*/) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
+void* realloc(void* pointer, size_t size) noexcept {
+  return AdviseAllocation(GetNextDefinition<realloc>(__func__)(pointer, size));
+}
+
 void* malloc(size_t size) noexcept {
+  // dlerror calls realloc, and a first lookup there would free the error that dlerror formats.
+  GetNextDefinition<realloc>("realloc");
   return AdviseAllocation(GetNextDefinition<malloc>(__func__)(size));
 }
 
 void* calloc(size_t count, size_t size) noexcept {
   return AdviseAllocation(GetNextDefinition<calloc>(__func__)(count, size));
-}
-
-void* realloc(void* pointer, size_t size) noexcept {
-  return AdviseAllocation(GetNextDefinition<realloc>(__func__)(pointer, size));
 }
 
 void* aligned_alloc(size_t alignment, size_t size) noexcept {

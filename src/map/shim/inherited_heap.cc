@@ -51,20 +51,21 @@ void free(void* pointer) noexcept {
   if (pointer != nullptr && (flag == nullptr || *flag)) GetNextDefinition<free>(__func__)(pointer);
 }
 
+void* realloc(void* pointer, size_t size) noexcept {
+  if (IsPrivateBlock(pointer)) return CopyPrivateBlock(pointer, size);
+  return RecordAllocation(GetNextDefinition<realloc>(__func__)(pointer, size));
+}
+
 void* malloc(size_t size) noexcept {
   // dlsym frees the text of its previous error, so a first lookup inside free could recurse.
   GetNextDefinition<free>("free");
+  GetNextDefinition<realloc>("realloc");  // dlerror calls it while it uses that text.
   if (void* const block = AllocatePrivateBlock(size)) return block;
   return RecordAllocation(GetNextDefinition<malloc>(__func__)(size));
 }
 
 void* calloc(size_t count, size_t size) noexcept {
   return RecordAllocation(GetNextDefinition<calloc>(__func__)(count, size));
-}
-
-void* realloc(void* pointer, size_t size) noexcept {
-  if (IsPrivateBlock(pointer)) return CopyPrivateBlock(pointer, size);
-  return RecordAllocation(GetNextDefinition<realloc>(__func__)(pointer, size));
 }
 
 void* aligned_alloc(size_t alignment, size_t size) noexcept {
