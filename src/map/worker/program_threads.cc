@@ -21,7 +21,13 @@ constexpr int kSuspendSignal = 33;
 constexpr Duration kRetryInterval = 200us;
 constexpr Duration kSuspendTimeout = 1s;
 
-std::atomic<size_t> suspended_count = 0;
+// If the worker makes no progress for this time, it waits for the lock of a suspended thread.
+constexpr timespec kProgressTimeout{.tv_nsec = 200'000'000};
+constexpr size_t kPermanentFlag = size_t{1} << 63;
+
+std::atomic<size_t> suspended_count = 0;  // With kPermanentFlag once no thread can resume.
+std::atomic<size_t> resumed_count = 0;
+std::atomic<size_t> progress_count = 0;
 // The load addresses of the libraries whose locks the worker needs.
 std::array<uintptr_t, 2> runtime_addresses;
 std::atomic<uintptr_t> allocator_address;
@@ -41,7 +47,22 @@ void SuspendThread(int /*signal_number*/, siginfo_t* /*information*/, void* cont
   const bool may_hold_lock =
       load_address == allocator_address || std::ranges::count(runtime_addresses, load_address) > 0;
   if (!was_blocked && may_hold_lock) return;
+  const int saved_errno = errno;
   ++suspended_count;
+  while ((suspended_count & kPermanentFlag) == 0) {
+    const size_t earlier_count = progress_count;
+    syscall(SYS_nanosleep, &kProgressTimeout, nullptr);
+    if (progress_count != earlier_count) continue;
+    ++resumed_count;
+    size_t expected_count = suspended_count & ~kPermanentFlag;
+    if (!suspended_count.compare_exchange_strong(expected_count, expected_count - 1)) continue;
+    // A pending signal would suspend the thread at the same instruction.
+    constexpr uint64_t kSignalMask = uint64_t{1} << (kSuspendSignal - 1);
+    constexpr timespec kNoTimeout{};
+    syscall(SYS_rt_sigtimedwait, &kSignalMask, nullptr, &kNoTimeout, sizeof kSignalMask);
+    errno = saved_errno;
+    return;
+  }
   while (true) syscall(SYS_pause);
 }
 
@@ -65,15 +86,11 @@ void SendSignalUnlessPending(pid_t thread_id) {
   if ((pending_mask >> (kSuspendSignal - 1) & 1) == 0) tgkill(getpid(), thread_id, kSuspendSignal);
 }
 
-}  // namespace
-
-void SuspendProgram() {
-  runtime_addresses = {FindLoadAddress(dlsym(RTLD_NEXT, "__libc_start_main")), getauxval(AT_BASE)};
-  // The shim does not interpose malloc_usable_size, so that identifies the allocator.
-  allocator_address = FindLoadAddress(dlsym(RTLD_DEFAULT, "malloc_usable_size"));
-  InstallSignalHandler();
+void SuspendThreads(uintptr_t allocator_load_address) {
+  allocator_address = allocator_load_address;
   const TimePoint deadline = Clock::now() + kSuspendTimeout;
   while (Clock::now() < deadline) {
+    ++progress_count;
     // A busy thread never leaves an allocator that is linked into the program's own code.
     if (Clock::now() > deadline - kSuspendTimeout / 2) allocator_address = UINTPTR_MAX;
     const size_t earlier_count = suspended_count;  // These threads start no others.
@@ -83,6 +100,45 @@ void SuspendProgram() {
     if (thread_ids.size() <= earlier_count) return;
     std::ranges::for_each(thread_ids, SendSignalUnlessPending);
     std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+// An allocator assigns its arenas to threads in turn, and has a lock for each size class.
+void ProbeAllocator(const std::function<void(size_t)>& allocate_and_free, bool is_glibc) {
+  constexpr int64_t kArenasPerCore = 4;
+  constexpr size_t kMaxBlockBytes = 1 << 20;
+  for (int64_t count = is_glibc ? 1 : kArenasPerCore * sysconf(_SC_NPROCESSORS_ONLN); count > 0;
+       --count) {
+    std::thread([&allocate_and_free] {
+      for (size_t size_bytes = 8; size_bytes < kMaxBlockBytes; size_bytes += size_bytes / 8) {
+        allocate_and_free(size_bytes);
+        ++progress_count;
+      }
+    }).join();
+  }
+}
+
+}  // namespace
+
+void AllocateAndFree(size_t size_bytes) {
+  void* volatile const block = std::malloc(size_bytes);
+  std::free(block);
+}
+
+void SuspendProgram(const std::function<void(size_t)>& allocate_and_free) {
+  runtime_addresses = {FindLoadAddress(dlsym(RTLD_NEXT, "__libc_start_main")), getauxval(AT_BASE)};
+  // The shim does not interpose malloc_usable_size, so that identifies the allocator.
+  const uintptr_t load_address = FindLoadAddress(dlsym(RTLD_DEFAULT, "malloc_usable_size"));
+  InstallSignalHandler();
+  while (true) {
+    const size_t earlier_resumed_count = resumed_count;
+    SuspendThreads(load_address);
+    size_t thread_count = suspended_count;
+    if (thread_count > 0) ProbeAllocator(allocate_and_free, load_address == runtime_addresses[0]);
+    if (resumed_count == earlier_resumed_count &&
+        suspended_count.compare_exchange_strong(thread_count, thread_count | kPermanentFlag)) {
+      return;
+    }
   }
 }
 

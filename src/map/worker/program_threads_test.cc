@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <latch>
+#include <mutex>
 
 #include "base/time.h"
 #include "map/shim/shim_thread.h"
@@ -26,6 +28,29 @@ namespace {
 
 TEST(ProgramThreadsTest, SuspendsThreadsThatBlockAllSignals) {
   EXPECT_EXIT(CountIterationsAfterSuspension(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+}
+
+[[noreturn]] void LockAllocatorAfterSuspension() {
+  std::mutex allocator_mutex;
+  std::atomic<bool> has_waiter = false;
+  std::latch locked(1);
+  StartShimThread([&] {
+    allocator_mutex.lock();
+    locked.count_down();
+    while (!has_waiter) std::this_thread::sleep_for(1ms);
+    allocator_mutex.unlock();
+    while (true) std::this_thread::sleep_for(1ms);
+  });
+  locked.wait();
+  SuspendProgram([&](size_t /*size_bytes*/) {
+    has_waiter = true;
+    const std::lock_guard lock(allocator_mutex);
+  });
+  _exit(allocator_mutex.try_lock() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+TEST(ProgramThreadsTest, SuspendsNoThreadThatHoldsALockOfTheAllocator) {
+  EXPECT_EXIT(LockAllocatorAfterSuspension(), testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
 }  // namespace
