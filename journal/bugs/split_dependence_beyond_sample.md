@@ -25,3 +25,7 @@ is the plain run that `map` exists to avoid.
 ## Test
 
 The script remains as an expected failure.
+
+Two parts were closed later. The sample grows beyond the numbers that a script file compares a value with, as it does
+for an inline script, and profiles know the limits and whole-input modes of `head`, fastp and vsearch.
+`test_late_read_limit_is_refused` failed before. Deduplication by name, and limits above 400,000, remain.

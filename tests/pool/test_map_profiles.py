@@ -157,3 +157,13 @@ def test_wrapper_gets_the_status_of_grep(shared_pool, tmp_path, pattern, expecte
     job = MapJob(tmp_path, ["sh", "-c", f"grep {pattern} {{}}; echo $?"], MATES[:1])
     job.run_map(shared_pool)
     assert job.read_output_lines()[-1] == expected_status
+
+
+@pytest.mark.parametrize("name", ["kraken2", "hisat2_read_statistics.py"])
+def test_profile_applies_to_script_that_starts_through_env(shared_pool, tmp_path, name):
+    script = "#!/usr/bin/env perl\nopen(my $file, '<', $ARGV[0]) or die; print <$file>;"
+    (tmp_path / name).write_text(script)
+    (tmp_path / name).chmod(0o755)
+    job = MapJob(tmp_path, ["sh", "-c", f"./{name} $0 && cat $0", "{}"], ([">read\nACGT\n"],))
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == [">read", "ACGT"]

@@ -28,6 +28,21 @@ void ReplaceListItems(const std::string& item, const std::string& replacement,
   }
 }
 
+std::string FindEnvScriptName(const ProcessDescription& process) {
+  const auto argument = std::ranges::find_if(
+      process.arguments, [](const std::string& text) { return !text.starts_with('-'); });
+  if (argument == process.arguments.end()) return "";
+  const std::filesystem::path path = process.LocateFile(*argument);
+  if (std::error_code error; !is_regular_file(path, error)) return "";
+  std::array<char, 256> line{};  // The kernel's limit.
+  std::ifstream(path).getline(line.data(), line.size());
+  const std::vector<absl::string_view> words = SplitWords(line.data());
+  return absl::StartsWith(line.data(), "#!") && absl::StrContains(line.data(), "/env") &&
+                 std::ranges::count(words, absl::string_view(process.command_name)) > 0
+             ? std::filesystem::path(*argument).filename()
+             : "";
+}
+
 }  // namespace
 
 std::filesystem::path ProcessDescription::LocateFile(const std::filesystem::path& path) const {
@@ -62,6 +77,7 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
       }
     }
   }
+  process.env_script_name = FindEnvScriptName(process);
   return process;
 }
 

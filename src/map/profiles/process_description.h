@@ -18,6 +18,8 @@ struct ProcessDescription {
   std::filesystem::path working_directory;
   std::vector<std::string> arguments;  // Without argv[0]. {1} and {2} replace inputs' paths.
   pid_t container_pid = 0;  // The process's ID, if it has another mount namespace than the command.
+  std::string
+      env_script_name;  // Of a script whose #! line has started the interpreter through env.
 
   // Returns the path by which the command reaches the file that the process names `path`.
   std::filesystem::path LocateFile(const std::filesystem::path& path) const;

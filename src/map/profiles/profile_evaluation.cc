@@ -15,6 +15,12 @@ namespace flockfork {
 namespace {
 
 bool MatchesProcess(const std::string& pattern, const ProcessDescription& process) {
+  constexpr size_t kMaxCommandNameBytes = 15;
+  const std::string& script_name = process.env_script_name;
+  if (!script_name.empty() && (MatchesGlob(pattern, script_name) ||
+                               MatchesGlob(pattern, script_name.substr(0, kMaxCommandNameBytes)))) {
+    return true;
+  }
   return MatchesGlob(pattern, process.command_name) ||
          MatchesGlob(pattern, process.executable_name);
 }
@@ -103,6 +109,22 @@ absl::Status CheckRefusedOptions(const ProgramProfile& profile, const ProcessDes
 
 bool IsIdentifierCharacter(char character) {
   return absl::ascii_isalnum(character) || character == '_';
+}
+
+// Appends the integers that the script at `path` compares a value with, as in `NR <= 40000`.
+void AppendComparedNumbers(const std::filesystem::path& path, std::vector<uint64_t>& numbers) {
+  constexpr size_t kMaxScriptBytes = 256 << 10;
+  std::error_code error;
+  if (!is_regular_file(path, error) || file_size(path, error) > kMaxScriptBytes) return;
+  const std::string text = ReadTextFile(path).value_or("");
+  if (!text.starts_with("#!") && !MatchesGlob("*.@(awk|lua|pl|py|R|rb)", path)) return;
+  for (size_t index = 1; index < text.size(); ++index) {
+    if (!absl::StrContains("<>", text[index]) && text.compare(index - 1, 2, "==") != 0) continue;
+    const size_t start_index = std::min(text.find_first_not_of("= ", index + 1), text.size());
+    uint64_t number = 0;
+    std::from_chars(text.data() + start_index, text.data() + text.size(), number);
+    if (number > 0) numbers.push_back(number);
+  }
 }
 
 }  // namespace
@@ -237,7 +259,10 @@ std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
   const ProgramProfile profile = FindProfile(process, options);
   std::vector<uint64_t> numbers;
   for (const std::string& argument : RemoveMatchingArguments(profile.options, process.arguments)) {
-    if (std::error_code error; exists(process.LocateFile(argument), error)) continue;
+    if (std::error_code error; exists(process.LocateFile(argument), error)) {
+      AppendComparedNumbers(process.LocateFile(argument), numbers);
+      continue;
+    }
     for (size_t index = 0; index < argument.size(); ++index) {
       if (index > 0 && IsIdentifierCharacter(argument[index - 1]) &&
           !(index == 2 && IsOption(argument))) {

@@ -55,7 +55,7 @@ std::string DescribeKnownDependence(const ProcessDescription& process,
                                     const ProfileOptions& options);
 
 // Returns the integers in those arguments of `process` that are neither paths nor options that its
-// profile lists. That includes the text of an inline script.
+// profile lists. That includes the text of an inline script, and the comparisons of a script file.
 std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
                                          const ProfileOptions& options);
 
