@@ -379,7 +379,7 @@ typedef struct ff_file_rules {
 } ff_file_rules;
 
 /* Clone only, and only once. Fails the clone without a restart when it, or any process that it
- * starts afterwards, opens a file for writing or renames or links one, since that output would stay
+ * starts afterwards, writes or renames a file or creates any link, since that output would stay
  * on its host. Devices, /proc, semaphores and the caches of Python and the JVM, are allowed.
  * Installs a seccomp filter, so those processes have no_new_privs, and cannot use ff_fork, io_uring
  * or 32-bit system calls. Exit if the call fails. With FF_FORK_STDOUT_IS_RESULT, the commit waits

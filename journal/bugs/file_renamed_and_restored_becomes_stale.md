@@ -7,6 +7,6 @@ Found by a tester (a model), area `review_final`: `file_renamed_and_restored_bec
 **Cause.** `TaskFileSystem::HideRenamedEntry` marks them as replaced. It came with the fix for an earlier output that passed for the job's
 own, which was worse.
 
-**Fix.** None yet. The mark could be skipped if the contents equal the host's file.
+**Fix.** The mark is skipped if the contents equal the host's file.
 
-**Test.** `tests/known_bugs/scripts/file_renamed_and_restored_becomes_stale.sh`, an expected failure.
+**Test.** `test_file_that_a_task_renames_and_restores_stays`. Seen to fail on the old code.

@@ -36,3 +36,5 @@ Python lists its script's directory and `site-packages` for each late import, an
 ## Test
 
 `test_file_that_tasks_open_*` in `tests/pool/test_map_tasks.py`. I saw the new cases fail with the programs of 0.4.0.
+
+Listings, `dlopen`, executables and static programs followed: see `task_lists_directory_of_its_own_host.md`.

@@ -12,3 +12,8 @@ every run could save it.
 
 **Test.** `test_output_file_is_written_again_after_different_alignments` in `tests/pool/test_map_sort.py`. Seen to fail
 with 0.4.0.
+
+**Second fix.** If an option is known to make the aligner random, the output for a FIFO is completed in a temporary file
+first. That costs the output's size on the submitting host, and the overlap with the reader, so other programs still
+stream, and fail rather than mix two runs: `sort_fails_after_host_loss_with_random_program`. Test:
+`test_stream_of_random_aligner_survives_loss_of_a_host`. Seen to fail on the old code.

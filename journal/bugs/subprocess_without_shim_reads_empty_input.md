@@ -32,3 +32,5 @@ Still open: a static helper that a static shell starts, since no process with th
 ## Test
 
 `tests/pool/test_map_substitute_path.py`. I saw the new cases fail with the programs of 0.4.0.
+
+The static shell followed: see `resident_parent_misses_file_of_static_script.md`.

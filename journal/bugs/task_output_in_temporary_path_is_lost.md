@@ -1,15 +1,14 @@
-# A task's output at a temporary path is lost (open)
+# A task's output at a temporary path was lost
 
-**Found by** the review of the documents of 0.4.0.
+Found by the review of the documents of 0.4.0.
 
-**How it showed.** A file that a task leaves at a `mktemp` path stays on its host, or ends with a container's tmpfs, and
-the job exits 0. Any other path in such a tmpfs already counts as output.
+**Symptom.** With `--collect-directory`, a file that a task left at a `mktemp` path stayed on its host, or ended with a
+container's tmpfs.
 
 **Cause.** Nothing tells a forgotten temporary file from an output.
 
-**Fix.** None. Failing on leftovers would end programs that the documents allow, which do not delete their temporary
-files; `test_child_processes_can_write_temporary_files_devices_and_logs` is one. Collecting them would send scratch data
-under random names, against the limit of 1 GiB for a task. Neither was built. Fixed names that only look temporary are
-refused where they can be recognized: see `private_output_directory_counts_as_temporary.md`.
+**Fix.** Such files are collected. The guard sends the worker each temporary entry with a descriptor of its directory,
+which also reaches a private tmpfs. Failing the job would end programs that only forget their files. Cost: those files
+count against the 1 GiB of a task. Without `--collect-directory`, temporary files remain the documented exception.
 
-**Test.** The script `task_output_in_temporary_path_is_lost` shows it.
+**Test.** `test_temporary_files_that_a_task_leaves_are_collected`. Seen to fail on the old code.

@@ -18,3 +18,6 @@ remedy, a second `{}` in the command.
 ## Test
 
 `test_script_can_repeat_the_input_if_the_command_does` shows the remedy. The script remains as an expected failure.
+
+A further option was considered: refuse only if another compressed file lies beside the input. It passes this script,
+but pairs each read with itself if the mate is in another directory or is missing, so it was not built.

@@ -54,6 +54,10 @@ enum class Kind : uint16_t {
   // A notice that the clone would have overwritten a log file. The path is not canonical, and is
   // relative if it is below the clone's first working directory.
   kReplaceLogFile,
+  kCreateSymbolicLink,
+  // A notice that the clone creates a temporary file or directory. It carries a descriptor of the
+  // parent directory.
+  kCreateTemporaryEntry,
 };
 
 // Followed by the canonical path and, for kRename and kLink, the canonical old path.

@@ -90,8 +90,10 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                               std::move(policy), attempt.GetDescriptor().working_directory()));
   FF_RETURN_IF_ERROR(call.guest.CheckIsRunning());
   if (further_process != nullptr) further_process->AddFileGuard();
-  const absl::Cleanup remove_guard = [further_process] {
-    if (further_process != nullptr) further_process->RemoveFileGuard();
+  const absl::Cleanup remove_guard = [further_process, &guard] {
+    if (further_process == nullptr) return;
+    further_process->RemoveFileGuard(
+        std::bind_front(&TemporaryEntries::RemoveEntries, guard.GetTemporaryEntries()));
   };
   FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
 

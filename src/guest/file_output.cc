@@ -57,6 +57,8 @@ constexpr sock_filter kFilter[] = {
     SkipUnless(BPF_JEQ, SYS_renameat2), kNotify,
     SkipUnless(BPF_JEQ, SYS_link), kNotify,
     SkipUnless(BPF_JEQ, SYS_linkat), kNotify,
+    SkipUnless(BPF_JEQ, SYS_symlink), kNotify,
+    SkipUnless(BPF_JEQ, SYS_symlinkat), kNotify,
     // io_uring opens files without a system call. Programs fall back as on a kernel without it.
     SkipUnless(BPF_JEQ, SYS_io_uring_setup), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
     kAllow,

@@ -7,7 +7,8 @@ add_subdirectory(input)
 
 # The code that the command and the shim share.
 set(common_sources
-  collection/task_file_system.cc control_protocol.cc file_checksum.cc shim_config.cc task_output.cc)
+  collection/task_file_system.cc control_protocol.cc executable_file.cc file_checksum.cc
+  shim_config.cc task_output.cc)
 flockfork_add_library(map_common
   SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
 add_subdirectory(formats)
@@ -15,7 +16,7 @@ add_subdirectory(worker)
 add_subdirectory(sort)
 
 flockfork_list_sources(command_sources test_sources
-  EXCLUDE ${common_sources} formats input shim sort/encoder sort/worker worker)
+  EXCLUDE ${common_sources} formats input shim sort/encoder sort/worker tracer worker)
 list(FILTER test_sources EXCLUDE REGEX "^(formats|input|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources}
@@ -24,7 +25,8 @@ flockfork_add_library(map
 add_subdirectory(profiles)
 
 # Empty files whose paths replace {1} and {2} for an input that has no path of its own.
-foreach(name reads_1.fastq reads_2.fastq reads_1.fasta reads_2.fasta)
+foreach(suffix 1.fastq 2.fastq 1.fasta 2.fasta)
+  set(name flockforkreads_${suffix})
   file(GENERATE OUTPUT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} CONTENT "")
   install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} DESTINATION lib/flockfork)
 endforeach()
@@ -50,6 +52,16 @@ endforeach()
 target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)
 flockfork_install_target(flockfork_map)
+
+# The shim executes it, also in a container, so it uses the shim's copies of the libraries.
+add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc control_protocol.cc
+  shim/descriptors.cc shim/loaded_file_log.cc shim/private_heap.cc)
+target_link_libraries(flockfork-trace PRIVATE ff_map_common)
+target_link_options(flockfork-trace PRIVATE LINKER:--disable-new-dtags LINKER:--as-needed)
+set_target_properties(flockfork-trace PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${private_directory} BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")
+install(TARGETS flockfork-trace RUNTIME DESTINATION lib/flockfork)
+add_dependencies(flockfork_map flockfork-trace)
 
 find_package(ZLIB REQUIRED)
 flockfork_add_test(map SOURCES ${test_sources} LIBRARIES ff_map ZLIB::ZLIB)

@@ -1,5 +1,6 @@
 #include "map/file_checksum.h"
 
+#include <isa-l/crc.h>
 #include <isa-l/crc64.h>
 
 #include <vector>
@@ -21,6 +22,26 @@ absl::StatusOr<uint64_t> ComputeFileChecksum(const std::string& path, const File
   }
   if (ReadFileVersion(AT_FDCWD, path.c_str()) == version) return checksum;
   return MakeOpenedFileError(path, "has changed during the job");
+}
+
+std::map<uint32_t, std::filesystem::directory_entry> HashDirectoryEntries(const std::string& path) {
+  std::map<uint32_t, std::filesystem::directory_entry> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with(".flockfork-map-") || name == "__pycache__") continue;
+    entries.emplace(crc32_gzip_refl(0, reinterpret_cast<const uint8_t*>(name.data()), name.size()),
+                    *entry);
+  }
+  return entries;
+}
+
+std::pair<uint64_t, int64_t> ReadFileIdentity(const std::string& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), /*flags=*/0, STATX_INO | STATX_BTIME, &status);
+  return {status.stx_ino,
+          (status.stx_mask & STATX_BTIME) != 0 ? ToNanoseconds(status.stx_btime) : 0};
 }
 
 absl::Status MakeOpenedFileError(const std::string& path, const std::string& problem) {

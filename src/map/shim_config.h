@@ -60,6 +60,9 @@ struct ShimInput {
   uint64_t inode = 0;
   int64_t size_bytes = 0;
   int64_t modify_time_seconds = 0;
+  bool is_partial =
+      false;  // The file lacks records: it is a substitute, or the first of several lanes.
+  std::string canonical_path;
 };
 
 // Passed from the command to the shim in each process of the program, through the environment.

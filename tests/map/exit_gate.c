@@ -1,10 +1,11 @@
 /* Preloaded into an unmodified program, so that a test can inject a fault while tasks have produced
- * output and are not complete. At exit, each task's process creates a symbolic link named after its
+ * output and are not complete. At exit, each task's process creates a FIFO named after its
  * clone ID in EXIT_GATE_DIRECTORY, and waits until that directory is removed. Other kinds of entry
  * are private to a task whose files are collected. */
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "flockfork.h"
@@ -13,7 +14,7 @@ static const char* gate_directory;
 static char* marker_path;
 
 static void WaitAtGate(void) {
-  if (symlink(".", marker_path) != 0 && errno != EEXIST && errno != ENOENT) abort();
+  if (mkfifo(marker_path, 0600) != 0 && errno != EEXIST && errno != ENOENT) abort();
   while (access(gate_directory, F_OK) == 0) usleep(20000);
 }
 

@@ -126,6 +126,29 @@ def test_earlier_output_that_a_task_renames_becomes_stale(shared_pool, tmp_path)
         assert (tmp_path / f"{name}.stale").read_text() == "earlier"
 
 
+def test_file_that_a_task_renames_and_restores_stays(shared_pool, tmp_path):
+    job = create_job(tmp_path, "os.rename('index', 'locked'); os.rename('locked', 'index')")
+    (tmp_path / "index").mkdir()
+    (tmp_path / "index/data").write_text("earlier")
+    job.run_map(shared_pool, OPTION)
+    assert read_files(tmp_path / "index") == {"data": b"earlier"}
+
+
+@pytest.mark.parametrize("is_in_container", [False, True])
+def test_temporary_files_that_a_task_leaves_are_collected(shared_pool, tmp_path, is_in_container):
+    statement = """directory = tempfile.mkdtemp()
+for path in (tempfile.mkstemp()[1], directory + '/result', 'result'): open(path, 'w').write(names)
+with tempfile.NamedTemporaryFile('w') as file: file.write(names)"""
+    job = create_job(tmp_path, statement)
+    (tmp_path / "scratch").mkdir()
+    sandbox = f"bwrap --bind / / --proc /proc --dev /dev --tmpfs {tmp_path}/scratch"
+    job.command = [*sandbox.split() * is_in_container, "env", "TMPDIR=scratch", *job.command]
+    job.run_map(shared_pool, OPTION)
+    contents = [read_files(path).values() for path in sorted(tmp_path.glob("collected/*"))]
+    assert all(len(texts) == 3 and len(set(texts)) == 1 for texts in contents)
+    assert b"".join(min(texts) + b"\n" for texts in contents) == job.output_path.read_bytes()
+
+
 def test_replaced_files_of_an_earlier_run_are_renamed(shared_pool, tmp_path):
     script = "echo new > truncated; echo new > part; mv part replaced; echo new >> appended"
     job = create_job(tmp_path, format_shell_call(script))
@@ -158,10 +181,10 @@ os.makedirs('a', exist_ok=True); open('a/result', 'a').write(names)"""
 
 
 def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path):
-    # A symbolic link is no output, so it reaches the directory that the pool's hosts share.
+    # A FIFO is no output, so it reaches the directory that the pool's hosts share.
     statement = """open('result', 'a').write(names)
 if os.path.exists('collected') and not os.path.lexists(marker := names.split('/')[0]):
-    open('crashed', 'w').close(); os.symlink('absent', marker); os._exit(3)"""
+    open('crashed', 'w').close(); os.mkfifo(marker); os._exit(3)"""
     job = create_job(tmp_path, statement)
     job.run_map(shared_pool, OPTION, "--allow-split-dependence")
     assert job.read_report()["repeated_task_count"] > 0
@@ -172,6 +195,8 @@ if os.path.exists('collected') and not os.path.lexists(marker := names.split('/'
     "options, statement, expected_text",
     [
         ([], "open('result', 'w')", "--collect-directory DIR"),
+        ([], "os.symlink('reads1', 'result')", "create symbolic links in"),
+        ([OPTION], "os.symlink('reads1', 'result')", "creates the symbolic link"),
         ([OPTION], "os.mkdir('a'); open('a/result', 'w'); open('result', 'w')", "same base name"),
         ([OPTION], "open('result', 'w'); assert '@read1199/1' not in names", "AssertionError"),
         (
@@ -226,7 +251,7 @@ def test_job_of_unprivileged_user(create_pool):
 def test_files_are_complete_after_host_is_killed(create_pool, tmp_path):
     pool = create_pool(CLONE_COUNT + 1)
     statement = """open('result', 'w').write(names)
-os.symlink('absent', f'markers/{uuid.uuid4()}')
+os.mkfifo(f'markers/{uuid.uuid4()}')
 while os.path.exists('gate'):
     time.sleep(0.02)"""
     job = create_job(tmp_path, statement, setup="import time, uuid; os.mkdir('markers')")
@@ -289,3 +314,34 @@ def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
         for output in (job.read_output_lines(), job.run_standalone())
     )
     assert lines == expected_lines
+
+
+def test_links_of_the_parent_need_not_exist_for_tasks(shared_pool, tmp_path):
+    setup = "os.mkdir('storage'); os.symlink('storage', 'link'); file = open('link/part', 'w')"
+    job = create_job(tmp_path, "file.close(); os.rename('link/part', 'result')", setup)
+    parent = shared_pool.start_command("serve", tmp_path.name, "--", *job.command, cwd=tmp_path)
+    try:
+        assert parent.stdout.readline() == "ready\n"
+        (tmp_path / "link").unlink()
+        MapJob(tmp_path, [], READS).run_map(shared_pool, OPTION, f"--parent={tmp_path.name}")
+    finally:
+        parent.terminate()
+        parent.communicate()
+    assert read_files(tmp_path / "collected") == {"result": b""}
+
+
+def test_input_is_recognized_by_a_canonical_path_that_does_not_exist(shared_pool, tmp_path):
+    setup = """import time
+sys.argv[1] = os.path.realpath(sys.argv[1]); open('resolved', 'w').close()
+while not os.path.exists('opened'): time.sleep(0.02)"""
+    job = create_job(tmp_path, "", setup)
+    (tmp_path / "input").symlink_to("reads1")
+    job.input_names = ["input"]
+    process = shared_pool.start_command(*job.format_arguments(OPTION), cwd=tmp_path)
+    find_command = ["find", f"/proc/{process.pid}/fd", "-lname", "*/reads1"]
+    wait_until(lambda: (tmp_path / "resolved").exists())
+    wait_until(lambda: subprocess.run(find_command, capture_output=True).stdout)
+    (tmp_path / "reads1").rename(tmp_path / "opened")
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    assert len(job.read_output_lines()) == len(READS[0])

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from local_pool import get_guest_path
+from local_pool import get_guest_path, wait_until
 from map_jobs import MapJob, generate_reads
 
 READS = generate_reads()[:1]
@@ -90,3 +90,39 @@ def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool,
     assert job.read_output_lines() == ["a", "b"] * job.read_report()["task_count"]
     assert "line of write_file" in job.read_first_task_log(shared_pool)
     assert not (tmp_path / "child.log").exists()
+
+
+@pytest.mark.parametrize("ending", ["os._exit(3)", "open('lost.txt', 'w')", "time.sleep(600)"])
+def test_unsuccessful_run_leaves_no_temporary_files(shared_pool, tmp_path, ending):
+    statement = f"""import tempfile, time
+tempfile.mkstemp(); directory = tempfile.mkdtemp()
+open(directory + '/part', 'w'); os.symlink(os.getcwd(), directory + '/link')
+os.mkfifo('started'); {ending}"""
+    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],), clone_count=1)
+    process = shared_pool.start_command(*job.format_arguments("--max-attempts=1"), cwd=tmp_path)
+    wait_until((tmp_path / "started").exists, timeout_seconds=120)
+    if "sleep" in ending:
+        process.terminate()
+    process.communicate(timeout=120)
+    wait_until(lambda: not any((tmp_path / "temporary").iterdir()))
+    assert process.returncode != 0 and (tmp_path / "reads1").exists()
+
+
+@pytest.mark.parametrize("options", [[], ["--collect-directory=parts"]])
+def test_signals_do_not_interrupt_checked_calls(shared_pool, tmp_path, options):
+    statement = """import ctypes, signal, tempfile
+libc = ctypes.CDLL(None)
+os.chdir(tempfile.mkdtemp())
+signal.signal(signal.SIGALRM, lambda *arguments: None)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+for _ in range(100):
+    os.close(libc.open(b'a', os.O_WRONLY | os.O_CREAT, 0o600))
+    os.close(libc.mkstemp(ctypes.create_string_buffer(b'XXXXXX')))
+    os.mkdir('d'); os.link('a', 'b'); os.rename('b', 'd/b'); os.listdir('d')
+    os.remove('d/b'); os.rmdir('d')
+os.mkfifo('fifo')
+assert libc.open(b'fifo', os.O_WRONLY) == -1
+signal.setitimer(signal.ITIMER_REAL, 0)"""
+    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],))
+    result = job.run_map(shared_pool, "--max-attempts=1", *options, check=False)
+    assert result.returncode == 0, result.stderr

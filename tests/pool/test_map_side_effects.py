@@ -81,13 +81,13 @@ os.system('cd logs; echo new | env -i tee child.log >>appended.log')"""
 def test_tasks_that_write_log_files_need_no_etcd_quorum(create_pool, tmp_path):
     pool = create_pool(2)
     statement = """import time
-os.symlink('absent', 'started')
+os.mkfifo('started')
 while not os.path.exists('gate'): time.sleep(0.05)
 open('run.log', 'w')"""
     job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],), clone_count=1)
     (tmp_path / "run.log").write_text("earlier")
     process = pool.start_command(*job.format_arguments("--log-file=run.log"), cwd=tmp_path)
-    wait_until((tmp_path / "started").is_symlink, timeout_seconds=120)
+    wait_until((tmp_path / "started").is_fifo, timeout_seconds=120)
     pool.inject_fault("store0,store1", "kill")
     (tmp_path / "gate").touch()
     _, stderr = process.communicate(timeout=120)
@@ -128,7 +128,7 @@ def test_resident_star_leaves_no_stale_files(shared_pool, tmp_path, star_command
 def test_stale_logs_after_the_end_of_a_resident_parent(shared_pool, tmp_path, is_in_container):
     statement = """import time
 open('logs/run.log', 'w').close()
-os.symlink('absent', 'started')
+os.mkfifo('started')
 while not os.path.exists('gate'): time.sleep(0.05)"""
     sandbox = f"bwrap --bind / / --proc /proc --dev /dev --tmpfs {tmp_path}/logs" * is_in_container
     command = create_job(tmp_path, statement, f'exec {sandbox} "$@"').command
@@ -142,7 +142,7 @@ while not os.path.exists('gate'): time.sleep(0.05)"""
             assert parent.stdout.readline() == "ready\n"
             arguments = job.format_arguments(f"--parent={tmp_path.name}")
             process = shared_pool.start_command(*arguments, cwd=tmp_path)
-            wait_until((tmp_path / "started").is_symlink, timeout_seconds=120)
+            wait_until((tmp_path / "started").is_fifo, timeout_seconds=120)
         finally:
             parent.terminate()
     (tmp_path / "gate").touch()

@@ -250,6 +250,22 @@ def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
     assert not list(tmp_path.glob("out.bam.*"))
 
 
+def test_stream_of_random_aligner_survives_loss_of_a_host(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    job.command[-2] = 'NR == 1 && !system("test -e lost") { exit 1 }' + ALIGNER_SCRIPT
+    (tmp_path / "awk.toml").write_text('[awk]\nprocess = "*awk"\ndependent_options = ["{1}"]')
+
+    def forbid_further_runs_and_kill_host():
+        (tmp_path / "lost").touch()
+        pool.inject_fault("host2", "kill")
+
+    options = ("--profile=awk.toml", "--allow-split-dependence")
+    wait_for_exit(sort_with_fault_in_merge(pool, job, forbid_further_runs_and_kill_host, *options))
+    (tmp_path / "lost").unlink()
+    assert_equals_samtools(job)
+
+
 def open_run_file(job):
     """Returns a descriptor of the file in which the job's only clone has its runs, or None."""
     for path in Path("/proc").glob("[0-9]*"):
@@ -312,6 +328,26 @@ def test_record_that_cannot_be_indexed_leaves_no_file(shared_pool, tmp_path):
     stderr = wait_for_exit(start_sort(shared_pool, job), expected_status=1)
     assert "cannot index the record at a:900000000" in stderr
     job.assert_no_output_remains()
+
+
+def test_job_without_input_leaves_the_hosts_to_its_producer(create_pool, tmp_path):
+    pool = create_pool(2)
+    job = create_job(tmp_path, read_count=100)
+    job.command = ["sh", "-c", 'touch started; exec "$@"', "sh", *job.command]
+    job.clone_count = 1
+    (tmp_path / "reads1").rename(tmp_path / "stored_reads")
+    os.mkfifo(tmp_path / "reads1")
+    process = start_sort(pool, job)
+    with (tmp_path / "reads1").open("w") as stream:
+        wait_until((tmp_path / "started").exists)
+        # The second run starts after the sorted job has had the time to fork.
+        for _ in range(2):
+            arguments = ("--clones=1", "--input=stored_reads", "--fork-timeout-ms=60000")
+            result = pool.run_command("map", *arguments, "--output=-", "--", "cat", "{}", cwd=tmp_path)
+        assert len(pool.read_json("forks")) == 2
+        stream.write(result.stdout)
+    wait_for_exit(process)
+    assert_equals_samtools(job, ["*"])
 
 
 def test_sort_needs_bam_output(shared_pool, tmp_path):

@@ -489,3 +489,22 @@ def test_job_runs_if_tmp_is_read_only(shared_pool, tmp_path):
     result = run_in_mount_namespace(shared_pool, job, setup_script)
     assert result.returncode == 0, result.stderr
     assert job.read_output_lines() == job.run_standalone()
+
+
+@pytest.mark.parametrize("options", [[], ["--print-qname"]])
+def test_index_of_several_parts_is_refused(shared_pool, tmp_path, index_directory, options):
+    command = ["minimap2", "-xsr", "-I30k", *options, str(index_directory / "genome.fa"), "{}"]
+    job = MapJob(tmp_path, command, READS)
+    assert_refusal(shared_pool, job, "the index has several parts")
+    job.run_map(shared_pool, "--allow-split-dependence")
+    assert sorted(job.read_output_lines()) == sorted(job.run_standalone())
+
+
+@pytest.mark.parametrize(
+    "command, expected_text",
+    [("awk -f limit.awk {}", SPLIT_REFUSAL), ("head -n 500000 {}", "limits the number of reads")],
+)
+def test_late_read_limit_is_refused(shared_pool, tmp_path, command, expected_text):
+    (tmp_path / "limit.awk").write_text("NR <= 20000")
+    job = MapJob(tmp_path, command.split(), generate_short_records(100_000))
+    assert_refusal(shared_pool, job, expected_text)

@@ -40,6 +40,9 @@ def run_with_substitute(pool, directory, installation, command):
         "[ -f ${0%_R1.fq.zst}_R2.fq.zst ] || cat $0",
         "[ -r ${0%_R1.fq.zst}_R2.fq.zst ] || cat $0",
         "kraken2 --db $1 --report $(basename $0 | cut -d. -f1).report $0",
+        "kraken2 --db $1 --report $(basename $0 | cut -d_ -f1).report $0",
+        "cat $0; echo done >$(basename $0 | cut -d_ -f1).summary",
+        "awk -v group=SM:$(basename $0 | cut -d_ -f1) 1 $0",
         "mkdir $0.results; cat $0",
         "cat $0; rm $0",
         "cat $0; mv $0 .",
@@ -48,7 +51,7 @@ def run_with_substitute(pool, directory, installation, command):
     ],
 )
 def test_derived_path_is_refused(shared_pool, tmp_path, installation, index_directory, script):
-    (installation / "lib/flockfork/reads_1.fastq").touch()
+    (installation / "lib/flockfork/flockforkreads_1.fastq").touch()
     expected_names = sorted(os.listdir(installation / "lib/flockfork"))
     command = ["bash", "-c", script, "{}", str(index_directory / "kraken")]
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
@@ -68,6 +71,22 @@ def test_program_without_shim_is_refused(shared_pool, tmp_path, installation, pr
     }[step]
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
     assert result.returncode == 1 and "would read an empty file" in result.stderr
+
+
+@pytest.mark.parametrize("step, expected_status", [("busybox md5sum $0", 1), ("test -f $0", 0)])
+def test_static_shell_can_only_pass_the_path_on(
+    shared_pool, tmp_path, installation, step, expected_status
+):
+    command = ["busybox", "sh", "-c", f"{step}; /bin/cat $0; true", "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == expected_status, result.stderr
+    assert ("would read an empty file" if expected_status else "1,200 reads") in result.stderr
+
+
+def test_temporary_file_can_have_a_derived_name(shared_pool, tmp_path, installation):
+    script = "directory=$(mktemp -d); echo >$directory/$(basename $0); cat $0; rm -r $directory"
+    result = run_with_substitute(shared_pool, tmp_path, installation, ["sh", "-c", script, "{}"])
+    assert result.returncode == 0, result.stderr
 
 
 def test_launcher_without_shim_can_pass_the_path_on(shared_pool, tmp_path, installation):
@@ -94,3 +113,14 @@ ctypes.CDLL(None).{function}(*arguments, None, None)"""
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
     assert result.returncode == 1 and "would read an empty file" in result.stderr
     assert (tmp_path / "written").exists()
+
+
+@pytest.mark.parametrize(
+    "shell, step", [("sh", "busybox wc"), ("busybox sh", "busybox wc"), ("sh", "etcdctl version")]
+)
+def test_program_that_would_read_only_the_first_lane_is_refused(shared_pool, tmp_path, shell, step):
+    """etcdctl stands for any dynamically linked Go program."""
+    job = MapJob(tmp_path, [*shell.split(), "-c", f"{step} $0; /bin/cat $0", "{}"], READS)
+    job.input_names = ["reads1,reads1"]
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "only the first lane" in result.stderr

@@ -1,6 +1,7 @@
 """`flockfork map` gives one output for each task, whatever happens to its runs."""
 
 import random
+import shutil
 import subprocess
 import sys
 
@@ -138,18 +139,57 @@ for name in names: print(name, index)"""
 def test_file_that_tasks_open_must_equal_the_parents(
     shared_pool, tmp_path, reader, clone_text, expected_error
 ):
-    # Stands for local disks: the link leads to another copy for the command than for the clones.
     job = MapJob(tmp_path, [sys.executable, "-c", LATE_INDEX_SCRIPT, "{}", reader], READS)
-    (tmp_path / "index").symlink_to("/proc/self/cwd/copy")
-    for directory, text in ((tmp_path / "copy", clone_text), (tmp_path / "parent/copy", "one")):
-        directory.mkdir(parents=True)
+    for directory, text in zip(create_local_indexes(tmp_path), (clone_text, "one")):
         if text is not None:
             (directory / "data").write_text(text)
-    job.input_names = [str(tmp_path / "reads1")]
-    job.command = ["env", "--chdir", str(tmp_path), *job.command]
-    result = shared_pool.run_command(*job.format_arguments(), cwd=tmp_path / "parent", check=False)
+    check_job_with_local_indexes(shared_pool, job, expected_error)
+
+
+def create_local_indexes(directory):
+    """Returns the two directories to which `index` leads, for the clones and for the command."""
+    (directory / "index").symlink_to("/proc/self/cwd/copy")
+    paths = [directory / "copy", directory / "parent/copy"]
+    for path in paths:
+        path.mkdir(parents=True)
+    return paths
+
+
+def check_job_with_local_indexes(pool, job, expected_error):
+    job.input_names = [str(job.directory / "reads1")]
+    job.command = ["env", "--chdir", str(job.directory), *job.command]
+    result = pool.run_command(*job.format_arguments(), cwd=job.directory / "parent", check=False)
     assert result.returncode == (0 if expected_error is None else 1), result.stderr
-    assert (expected_error or "1,200 reads") in result.stderr
+    assert (expected_error or f"{len(job.mates[0]):,} reads") in result.stderr
+
+
+@pytest.mark.parametrize(
+    "statement, change, expected_error",
+    [
+        ("os.listdir('index')", "rm copy/data", "data is missing on a clone's host"),
+        ("os.listdir('index')", "touch copy/old", "is missing on the parent's host"),
+        ("os.system('echo index/* >&2')", "rm -r copy", "is missing on a clone's host"),
+        ("os.system('busybox ls index/ >&2')", "rm copy/data", "is missing on a clone's host"),
+        ("os.path.isdir('index')", "rm -r copy", "is missing on a clone's host"),
+        ("os.system('echo index/data | busybox xargs cat')", "echo >copy/data", "differs"),
+        ("os.system('index/program')", "echo >>copy/program", "differs"),
+        ("ctypes.CDLL('index/library')", "echo >>copy/library", "differs"),
+        ("sys.path.insert(0, 'index'); import colorsys", "rm copy/data", None),
+        ("sys.path.insert(0, 'index'); import colorsys", "rm -r copy; >parent/copy/a.py", None),
+        ("os.listdir('index'); os.system('index/program; busybox cat index/d*')", "true", None),
+    ],
+)
+def test_directories_and_programs_of_tasks_must_equal_the_parents(
+    shared_pool, tmp_path, statement, change, expected_error
+):
+    job = MapJob(tmp_path, create_job(tmp_path, statement, "import ctypes").command, (READS[0][:2],))
+    for directory in create_local_indexes(tmp_path):
+        (directory / "data").touch()
+        shutil.copy("/bin/true", directory / "program")
+        shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", directory / "library")
+    # File times have the resolution of a clock tick.
+    subprocess.run(f"{change} && sleep 0.02", shell=True, cwd=tmp_path, check=True)
+    check_job_with_local_indexes(shared_pool, job, expected_error)
 
 
 def test_file_that_tasks_open_must_not_change_during_the_job(shared_pool, tmp_path):
@@ -233,3 +273,25 @@ def test_junctions_of_added_references_are_in_their_order(shared_pool, tmp_path,
     command = get_aligner_command("STAR", index_directory) + ["--genomeFastaFiles", "added.fa"]
     MapJob(tmp_path, command, (records,)).run_map(shared_pool)
     assert (tmp_path / "SJ.out.tab").read_text().split()[::9] == ["added0", "added1"]
+
+
+def test_file_with_the_relative_path_of_the_input_is_not_replaced(shared_pool, tmp_path):
+    script = "mkdir trimmed; cd trimmed; echo other >$0; cat $0; cat ../$0"
+    job = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "other\n" + READ_TEXT
+
+
+def test_task_can_stat_an_input_that_its_host_lacks(shared_pool, tmp_path):
+    statement = "os.chdir('/proc'); assert os.path.getsize(sys.argv[1]) == size_bytes"
+    create_job(tmp_path, statement, "size_bytes = os.path.getsize(sys.argv[1])").run_map(shared_pool)
+
+
+def test_hisat2_reads_gzip_input_with_fork_in(shared_pool, tmp_path, index_directory):
+    job = MapJob(tmp_path, get_aligner_command("hisat2", index_directory, is_paired=True), MATES)
+    expected_records = [line for line in job.run_standalone() if line[0] != "@"]
+    job.input_names = [
+        (tmp_path / name).rename(tmp_path / f"{name}.gz").name for name in job.input_names
+    ]
+    job.run_map(shared_pool, "--fork-in=hisat2-align*")
+    assert [line for line in job.read_output_lines() if line[0] != "@"] == expected_records

@@ -234,7 +234,13 @@ def test_job_is_refused_after_a_link_to_a_directory_has_changed(client, script):
 
 
 @pytest.mark.parametrize(
-    "script", ['env -i cat model >/dev/null; exec "$@"', 'LD_PRELOAD=$LD_PRELOAD:./model exec "$@"']
+    "script",
+    [
+        'env -i cat model >/dev/null; exec "$@"',
+        'LD_PRELOAD=$LD_PRELOAD:./model exec "$@"',
+        'echo model | busybox xargs cat >/dev/null; exec "$@"',
+        """busybox sh -c 'cat mod?l >/dev/null; "$@"; true' sh "$@" """,
+    ],
 )
 def test_file_that_is_read_without_the_shim_counts(client, script):
     shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", client.directory / "model")

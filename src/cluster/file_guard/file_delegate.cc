@@ -24,15 +24,16 @@ absl::StatusOr<UniqueFd> FileDelegate::CreateSocket(file_delegation::Mode mode) 
 
 absl::StatusOr<file_delegation::Reply> FileDelegate::ForwardOperation(
     const FileOperation& operation, file_delegation::Request request, int listener_fd,
-    UniqueFd& result_fd) {
-  has_output_ |= operation.kind != FileOperation::Kind::kReplaceLogFile;
+    UniqueFd& result_fd, int attached_fd) {
+  has_output_ |= operation.kind != FileOperation::Kind::kReplaceLogFile &&
+                 operation.kind != FileOperation::Kind::kCreateTemporaryEntry;
   request.kind = operation.kind;
   request.flags = operation.flags;
   request.path_bytes = operation.path.native().size();
   request.source_path_bytes = operation.source_path.native().size();
   const std::string message = std::string(reinterpret_cast<const char*>(&request), sizeof request) +
                               operation.path.native() + operation.source_path.native();
-  int error = SendAll(socket_.Get(), message.data(), message.size());
+  int error = SendAll(socket_.Get(), message.data(), message.size(), attached_fd);
   file_delegation::Reply reply = 0;
   if (error == 0) {
     std::array entries{pollfd{socket_.Get(), POLLIN}, pollfd{listener_fd}};
@@ -49,6 +50,15 @@ absl::Status FileDelegate::ReportLogFile(const std::string& portable_path, int l
   UniqueFd unused_fd;
   return ForwardOperation({FileOperation::Kind::kReplaceLogFile, portable_path}, {}, listener_fd,
                           unused_fd)
+      .status();
+}
+
+absl::Status FileDelegate::ReportTemporaryEntry(const std::string& path, int directory_fd,
+                                                int listener_fd) {
+  if (mode_ != file_delegation::Mode::kAllOperations || directory_fd < 0) return absl::OkStatus();
+  UniqueFd unused_fd;
+  return ForwardOperation({FileOperation::Kind::kCreateTemporaryEntry, path}, {}, listener_fd,
+                          unused_fd, directory_fd)
       .status();
 }
 

@@ -24,10 +24,14 @@ class FileDelegate {
   // Stops waiting for the reply once no process uses the seccomp listener `listener_fd`.
   absl::StatusOr<file_delegation::Reply> ForwardOperation(const FileOperation& operation,
                                                           file_delegation::Request request,
-                                                          int listener_fd, UniqueFd& result_fd);
+                                                          int listener_fd, UniqueFd& result_fd,
+                                                          int attached_fd = -1);
 
   // Has no effect without a delegate. Like ForwardOperation, it waits for the reply.
   absl::Status ReportLogFile(const std::string& portable_path, int listener_fd);
+
+  // Like ReportLogFile. Has no effect if `directory_fd` is negative.
+  absl::Status ReportTemporaryEntry(const std::string& path, int directory_fd, int listener_fd);
 
  private:
   file_delegation::Mode mode_ = file_delegation::Mode::kNone;

@@ -125,6 +125,10 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
       return decode_move(Kind::kLink, AT_FDCWD, arguments[0], AT_FDCWD, arguments[1]);
     case SYS_linkat:
       return decode_move(Kind::kLink, arguments[0], arguments[1], arguments[2], arguments[3]);
+    case SYS_symlink:
+      return decode(Kind::kCreateSymbolicLink, AT_FDCWD, arguments[1]);
+    case SYS_symlinkat:
+      return decode(Kind::kCreateSymbolicLink, arguments[1], arguments[2]);
     case SYS_unlink:
     case SYS_rmdir:
       return decode(Kind::kRemove, AT_FDCWD, arguments[0], call.nr == SYS_rmdir ? AT_REMOVEDIR : 0);
@@ -205,10 +209,16 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
     return AddContext(operation.status(), "cannot check the files of " + ReadProcessName(tid));
   }
   const size_t log_file_count = policy_.GetLogFilePaths().size();
+  const bool may_create_temporary_entry = operation.ok() && operation->MayCreateTemporaryEntry() &&
+                                          !policy_.IsTemporaryPath(operation->path);
   const FileDecision decision =
       operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow;
   if (policy_.GetLogFilePaths().size() > log_file_count) {
     FF_RETURN_IF_ERROR(delegate_.ReportLogFile(operation->portable_path, listener_.Get()));
+  }
+  if (may_create_temporary_entry && policy_.IsTemporaryPath(operation->path)) {
+    FF_RETURN_IF_ERROR(delegate_.ReportTemporaryEntry(
+        operation->path, temporary_entries_->AddEntry(tid, operation->path), listener_.Get()));
   }
   const bool creates_output =
       decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
@@ -243,6 +253,9 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
           "them in a directory from mktemp -d",
           FileOutputPolicy::kMaxLogPathBytes));
     case FileDecision::kForbid:
+      if (operation->kind == Kind::kCreateSymbolicLink) {
+        advice = "create symbolic links in a directory from mktemp -d, or before the fork";
+      }
       break;
   }
   return absl::FailedPreconditionError(

@@ -9,6 +9,7 @@
 #include "cluster/file_guard/background_processes.h"
 #include "cluster/file_guard/file_delegate.h"
 #include "cluster/file_guard/file_output_policy.h"
+#include "cluster/file_guard/temporary_entries.h"
 
 namespace flockfork {
 
@@ -33,6 +34,8 @@ class FileOutputGuard {
     return delegate_.CreateSocket(mode);
   }
 
+  std::shared_ptr<const TemporaryEntries> GetTemporaryEntries() const { return temporary_entries_; }
+
  private:
   FileOutputGuard(UniqueFd listener, UniqueFd log, std::string working_directory,
                   FileOutputPolicy policy, BackgroundProcesses background_processes)
@@ -53,6 +56,7 @@ class FileOutputGuard {
   std::string working_directory_;  // The clone's, at the time of Create.
   FileOutputPolicy policy_;
   FileDelegate delegate_;
+  std::shared_ptr<TemporaryEntries> temporary_entries_ = std::make_shared<TemporaryEntries>();
   BackgroundProcesses background_processes_;
 };
 

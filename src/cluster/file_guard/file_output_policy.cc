@@ -40,7 +40,8 @@ bool WritesToPath(const FileOperation& operation) {
            (operation.flags & O_TMPFILE) != O_TMPFILE;
   }
   return operation.kind == Kind::kCreateDirectory || operation.kind == Kind::kRename ||
-         operation.kind == Kind::kLink || operation.kind == Kind::kTruncate;
+         operation.kind == Kind::kLink || operation.kind == Kind::kTruncate ||
+         operation.kind == Kind::kCreateSymbolicLink;
 }
 
 }  // namespace
@@ -106,6 +107,7 @@ FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
     return IsNonOutputPath(path / "") ? FileDecision::kAllow : FileDecision::kAllowOutputDirectory;
   }
   if (!IsLogPath(path)) return FileDecision::kForbid;
+  if (operation.kind == Kind::kCreateSymbolicLink) return FileDecision::kAllow;
   const bool is_append = is_open && (operation.flags & (O_APPEND | O_TRUNC)) == O_APPEND;
   if (!is_append && log_file_paths_.insert(operation.portable_path).second) {
     log_path_bytes_ += operation.portable_path.size();

@@ -74,4 +74,11 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
   return resolved_path;
 }
 
+absl::StatusOr<GuestDirectory> OpenGuestDirectory(pid_t tid, const std::filesystem::path& path) {
+  FF_ASSIGN_OR_RETURN(const GuestView view, OpenGuestView(tid));
+  const ScopedFileCredentials guest_credentials(view.credentials);
+  FF_ASSIGN_OR_RETURN(UniqueFd fd, OpenWithoutLinks(view.root.Get(), path, O_PATH | O_DIRECTORY));
+  return GuestDirectory{std::move(fd), view.credentials};
+}
+
 }  // namespace flockfork

@@ -5,6 +5,9 @@
 
 #include <filesystem>
 
+#include "base/unique_fd.h"
+#include "process/file_credentials.h"
+
 namespace flockfork {
 
 // Returns the absolute `path` without ".", ".." and symbolic links, as the thread `tid` would
@@ -15,5 +18,13 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
 
 // Returns whether the thread `tid` finds an entry at `path`, a result of ResolveGuestPath.
 absl::StatusOr<bool> HasGuestEntry(pid_t tid, const std::filesystem::path& path);
+
+struct GuestDirectory {
+  UniqueFd fd;  // Has O_PATH.
+  proto::Credentials credentials;
+};
+
+// Opens `path`, a result of ResolveGuestPath, with the credentials of the thread `tid`.
+absl::StatusOr<GuestDirectory> OpenGuestDirectory(pid_t tid, const std::filesystem::path& path);
 
 }  // namespace flockfork

@@ -31,8 +31,9 @@ void FurtherProcess::AddFileGuard() {
   ++guard_count_;
 }
 
-void FurtherProcess::RemoveFileGuard() {
+void FurtherProcess::RemoveFileGuard(std::function<void()> clean_up) {
   const absl::MutexLock lock(&mutex_);
+  failure_cleanups_.push_back(std::move(clean_up));
   --guard_count_;
   guard_removed_.NotifyAll();
 }
@@ -41,11 +42,17 @@ absl::Status FurtherProcess::WaitForOutcome() {
   if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
     KillNamespace(MakeGuestError(ECHILD, reason));
   }
-  const absl::MutexLock lock(&mutex_);
+  absl::ReleasableMutexLock lock(&mutex_);
   while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
   // A process at its memory limit can also make paging fail.
   const std::string reason = process_->ExplainFailure(std::string(outcome_.message()));
-  return reason == outcome_.message() ? outcome_ : MakeGuestError(ECHILD, reason);
+  absl::Status outcome = reason == outcome_.message() ? outcome_ : MakeGuestError(ECHILD, reason);
+  const std::vector<std::function<void()>> cleanups = std::exchange(failure_cleanups_, {});
+  lock.Release();
+  for (const auto& clean_up : cleanups) {
+    if (!outcome.ok()) clean_up();
+  }
+  return outcome;
 }
 
 absl::StatusOr<std::shared_ptr<FurtherProcess>> FurtherProcessSet::CreateProcess() {

@@ -3,8 +3,10 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/condition_variable.h"
 #include "cluster/host/restored_process.h"
@@ -26,7 +28,8 @@ class FurtherProcess {
 
   // The outcome waits for a file guard between these calls, and so for background processes.
   void AddFileGuard();
-  void RemoveFileGuard();
+  // `clean_up` runs before a failure becomes the outcome.
+  void RemoveFileGuard(std::function<void()> clean_up);
 
   // Call it once, after the process has been released.
   absl::Status WaitForOutcome();
@@ -36,6 +39,7 @@ class FurtherProcess {
   ConditionVariable guard_removed_;
   absl::Status outcome_ ABSL_GUARDED_BY(mutex_);
   int guard_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::function<void()>> failure_cleanups_ ABSL_GUARDED_BY(mutex_);
   // Last, because its threads use the members above until it is destroyed.
   const std::unique_ptr<RestoredProcess> process_;
 };

@@ -7,6 +7,7 @@
 
 #include "base/file_io.h"
 #include "base/unique_fd.h"
+#include "map/output/cleanup_process.h"
 
 namespace flockfork {
 namespace {
@@ -32,6 +33,7 @@ absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& p
   if (mkdir(staging_path.c_str(), ACCESSPERMS) != 0) {
     return MakeErrnoError("cannot write to --collect-directory %s", path.native());
   }
+  ScheduleCleanup(staging_path);
   path_ = path;
   staging_path_ = staging_path;
   return absl::OkStatus();
@@ -68,6 +70,7 @@ absl::Status CollectionDirectory::CommitFiles() {
       return MakeErrnoError("cannot create %s", (path_ / name).native());
     }
   }
+  CancelCleanup(staging_path_);
   rmdir(staging_path_.c_str());
   return SynchronizeDirectory(path_);
 }
@@ -77,6 +80,7 @@ void CollectionDirectory::DiscardFiles() {
   const absl::MutexLock lock(&mutex_);
   std::error_code error;
   for (const std::string& name : task_directory_names_) remove_all(path_ / name, error);
+  CancelCleanup(staging_path_);
   remove_all(staging_path_, error);
   if (is_new_) rmdir(path_.c_str());
 }

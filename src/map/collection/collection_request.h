@@ -4,14 +4,17 @@
 
 namespace flockfork {
 
-// Precedes the payload of every task of a job with --collect-directory. No segment count or
+// Precedes the payload of every task of a job with collected or merged files. No segment count or
 // encoding request starts with these bytes.
 inline constexpr std::string_view kCollectionRequest = "COLLECT:";
+// Follows it if the temporary files that a task leaves are collected too.
+inline constexpr std::string_view kTemporaryCollectionRequest = "TEMPORARY:";
 
-// Removes kCollectionRequest from the start of `payload`. Returns whether it was there.
-inline bool TakeCollectionRequest(std::string_view& payload) {
-  if (!payload.starts_with(kCollectionRequest)) return false;
-  payload.remove_prefix(kCollectionRequest.size());
+// Removes `request` from the start of `payload`. Returns whether it was there.
+inline bool TakeCollectionRequest(std::string_view& payload,
+                                  std::string_view request = kCollectionRequest) {
+  if (!payload.starts_with(request)) return false;
+  payload.remove_prefix(request.size());
   return true;
 }
 

@@ -1,11 +1,14 @@
 #include "map/collection/task_file_system.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <cstdio>
 
 #include "base/socket_io.h"
+#include "map/file_checksum.h"
 
 namespace flockfork {
 namespace {
@@ -122,6 +125,30 @@ absl::StatusOr<std::string> EncodeFile(const fs::path& path, size_t max_encoded_
       path.filename().native(), max_encoded_bytes >> 20));
 }
 
+bool HaveEqualContent(const std::string& path, const std::string& other_path) {
+  const std::optional<FileVersion> version = ReadFileVersion(AT_FDCWD, path.c_str());
+  const std::optional<FileVersion> other_version = ReadFileVersion(AT_FDCWD, other_path.c_str());
+  return version.has_value() && other_version.has_value() &&
+         version->size_bytes == other_version->size_bytes &&
+         ComputeFileChecksum(path, *version) == ComputeFileChecksum(other_path, *other_version);
+}
+
+// Returns `path` or the files below it. Follows no symbolic link.
+std::vector<fs::path> ListNonEmptyFiles(const fs::path& path) {
+  std::vector<fs::path> paths{path};
+  std::error_code error;
+  if (is_directory(symlink_status(path, error))) {
+    for (fs::recursive_directory_iterator entry(path, error); entry != end(entry);
+         entry.increment(error)) {
+      paths.push_back(*entry);
+    }
+  }
+  std::erase_if(paths, [&error](const fs::path& file_path) {
+    return !is_regular_file(symlink_status(file_path, error)) || is_empty(file_path, error);
+  });
+  return paths;
+}
+
 }  // namespace
 
 absl::Status TaskFileSystem::AttachSocket(UniqueFd socket) {
@@ -134,7 +161,8 @@ absl::Status TaskFileSystem::AttachSocket(UniqueFd socket) {
 
 absl::Status TaskFileSystem::ServeRequest() {
   Request request;
-  const int error = ReceiveAll(socket_.Get(), &request, sizeof request);
+  UniqueFd attached_fd;
+  const int error = ReceiveAll(socket_.Get(), &request, sizeof request, &attached_fd);
   std::string text(error == 0 ? request.path_bytes + request.source_path_bytes : 0, '\0');
   if (error != 0 || ReceiveAll(socket_.Get(), text.data(), text.size()) != 0) {
     socket_.Reset();
@@ -142,6 +170,22 @@ absl::Status TaskFileSystem::ServeRequest() {
   }
   if (request.kind == Kind::kReplaceLogFile) {
     log_file_paths_.insert(std::move(text));
+    SendAll(socket_.Get(), &kExecuteInKernel, sizeof kExecuteInKernel);
+    return absl::OkStatus();
+  }
+  if (request.kind == Kind::kCreateTemporaryEntry) {
+    temporary_directories_[fs::path(text).parent_path()] = std::move(attached_fd);
+    temporary_paths_.insert(text);
+    SendAll(socket_.Get(), &kExecuteInKernel, sizeof kExecuteInKernel);
+    return absl::OkStatus();
+  }
+  if (request.kind == Kind::kCreateSymbolicLink) {
+    if (request.creates_output) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program creates the symbolic link %s, which cannot be collected; create it in a "
+          "directory from mktemp -d, or before the fork point",
+          text));
+    }
     SendAll(socket_.Get(), &kExecuteInKernel, sizeof kExecuteInKernel);
     return absl::OkStatus();
   }
@@ -195,7 +239,7 @@ absl::Status TaskFileSystem::ServeRequest() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encoded_bytes) const {
+absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t& max_encoded_bytes) const {
   std::vector<TaskFile> files;
   if (!root_.IsValid()) return files;
   const std::string root_path = GetPrivatePath("");
@@ -206,9 +250,36 @@ absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadFiles(size_t max_encod
     const std::string path = entry->path().native().substr(root_path.size());
     FF_ASSIGN_OR_RETURN(std::string content, EncodeFile(entry->path(), max_encoded_bytes));
     max_encoded_bytes -= content.size();
-    files.push_back({path, std::move(content), replaced_paths_.contains(path)});
+    const bool replaces_host_file =
+        replaced_paths_.contains(path) ||
+        (renamed_paths_.contains(path) && !HaveEqualContent(path, entry->path()));
+    files.push_back({path, std::move(content), replaces_host_file});
   }
   if (error) return absl::ErrnoToStatus(error.value(), "cannot list the files of a task");
+  return files;
+}
+
+absl::StatusOr<std::vector<TaskFile>> TaskFileSystem::ReadTemporaryFiles(
+    size_t& max_encoded_bytes) const {
+  std::vector<TaskFile> files;
+  for (const fs::path& temporary_path : temporary_paths_) {
+    const fs::path directory = temporary_path.parent_path();
+    const fs::path root =
+        absl::StrCat("/proc/thread-self/fd/", temporary_directories_.at(directory).Get());
+    for (const fs::path& path : ListNonEmptyFiles(root / temporary_path.filename())) {
+      // A file with a further name, such as an index, is not the task's.
+      if (std::error_code error; hard_link_count(path, error) > 1) continue;
+      absl::StatusOr<std::string> content = EncodeFile(path, max_encoded_bytes);
+      FF_RETURN_IF_ERROR(
+          AddContext(content.status(), "the task has not deleted " + temporary_path.native()));
+      max_encoded_bytes -= content->size();
+      std::string name =
+          absl::StrReplaceAll(path.lexically_relative(root).native(), {{"%", "%25"}, {"/", "%2F"}});
+      if (name.size() > NAME_MAX)
+        name = absl::StrCat(files.size(), "%", name.substr(name.size() - NAME_MAX / 2));
+      files.push_back({directory / name, *std::move(content)});
+    }
+  }
   return files;
 }
 
@@ -229,10 +300,10 @@ void TaskFileSystem::HideRenamedEntry(const fs::path& path) {
   hidden_paths_.insert(path);
   // The host's files stay at their paths, where a later file of the task replaces them.
   std::error_code error;
-  if (is_regular_file(path, error)) replaced_paths_.insert(path);
+  if (is_regular_file(path, error)) renamed_paths_.insert(path);
   for (fs::recursive_directory_iterator entry(path, error); entry != end(entry);
        entry.increment(error)) {
-    if (entry->is_regular_file(error)) replaced_paths_.insert(entry->path());
+    if (entry->is_regular_file(error)) renamed_paths_.insert(entry->path());
   }
 }
 

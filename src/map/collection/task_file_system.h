@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -23,8 +24,13 @@ class TaskFileSystem {
   // Call it when the socket is readable.
   absl::Status ServeRequest();
 
-  // Returns FailedPrecondition if the files exceed `max_encoded_bytes` in total.
-  absl::StatusOr<std::vector<TaskFile>> ReadFiles(size_t max_encoded_bytes) const;
+  // Subtracts the files' sizes from `max_encoded_bytes`. Returns FailedPrecondition if they exceed
+  // it.
+  absl::StatusOr<std::vector<TaskFile>> ReadFiles(size_t& max_encoded_bytes) const;
+
+  // Like ReadFiles, for the temporary files that the task has left and that are not empty. The base
+  // name of each has its path in the temporary directory, with "%2F" for a slash.
+  absl::StatusOr<std::vector<TaskFile>> ReadTemporaryFiles(size_t& max_encoded_bytes) const;
 
   const std::set<std::string>& GetLogFilePaths() const { return log_file_paths_; }
 
@@ -39,6 +45,10 @@ class TaskFileSystem {
   std::set<std::string> hidden_paths_;  // The host's entries that the task has deleted or renamed.
   std::set<std::string> log_file_paths_;  // As in TaskOutput.
   std::set<std::string> replaced_paths_;  // See TaskFile::replaces_host_file.
+  std::set<std::string> renamed_paths_;   // The host's files that the task has moved elsewhere.
+  std::set<std::filesystem::path> temporary_paths_;
+  // Their parent directories, which can be in a tmpfs that only the task has mounted.
+  std::map<std::filesystem::path, UniqueFd> temporary_directories_;
 };
 
 }  // namespace flockfork

@@ -30,6 +30,11 @@ absl::Status CheckResult(int64_t result) {
 
 }  // namespace
 
+void JobQueue::EnableFileCollection(bool includes_temporary_files) {
+  collection_request_ = kCollectionRequest;
+  if (includes_temporary_files) collection_request_ += kTemporaryCollectionRequest;
+}
+
 absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
                                  ForkFunction fork_program) {
   const uint64_t batch_bytes = kBatchesPerClone * batch_base_count;
@@ -140,8 +145,8 @@ absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
 int64_t JobQueue::SendTask(const Handle& handle, const TaskPayload& payload) const {
   std::vector<iovec> parts;
   parts.reserve(payload.parts.size() + 1);
-  if (collects_files_) {
-    parts.push_back({const_cast<char*>(kCollectionRequest.data()), kCollectionRequest.size()});
+  if (!collection_request_.empty()) {
+    parts.push_back({const_cast<char*>(collection_request_.data()), collection_request_.size()});
   }
   for (const std::string_view part : payload.parts) {
     parts.push_back({const_cast<char*>(part.data()), part.size()});

@@ -31,7 +31,7 @@ class JobQueue {
   using ForkFunction = std::function<absl::StatusOr<std::string>(const ff_task_queue_address&)>;
 
   // Call these three before OpenQueue. The outputs then include the tasks' files.
-  void EnableFileCollection() { collects_files_ = true; }
+  void EnableFileCollection(bool includes_temporary_files);
   // For tasks that leave data in their clones.
   void KeepIdleClones() { options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES; }
   // ReceiveTask fails if `check` fails for the output.
@@ -92,8 +92,8 @@ class JobQueue {
   uint64_t max_retained_bytes_ = 0;
   ForkFunction fork_program_;
   std::function<absl::Status(const TaskOutput&)> check_output_;
-  bool collects_files_ = false;
   bool is_daemon_down_ = false;  // At the last OpenAndFork.
+  std::string collection_request_;
   uint64_t next_task_id_ = 0;
   SharedState<State> state_;
 };

@@ -59,6 +59,8 @@ struct JobProgress {
   ForkProgress fork;
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
   size_t written_task_count = 0;
+  bool is_committed = false;
+  bool is_confirmation_pending = false;
   bool is_output_written = false;  // Only the commit of the files remains.
   SideEffects side_effects;
   SortProgress sort;

@@ -23,6 +23,7 @@
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
 #include "map/mergers/merged_files.h"
+#include "map/output/cleanup_process.h"
 #include "map/output/output_path.h"
 #include "map/parent/opened_file_check.h"
 #include "map/sort/sort_job.h"
@@ -38,6 +39,9 @@ constexpr int kSignalExitStatusBase = 128;
 constexpr Duration kMessageTimeout = 3s;
 // After the last output, clones are final within milliseconds unless their host hangs or is lost.
 constexpr Duration kCloneExitTimeout = 500ms;
+// How long idle clones and the snapshot stay for the outcome of a wrapper script, which can need
+// their hosts or their memory.
+constexpr Duration kConfirmationTimeout = 5s;
 
 // Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
 absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
@@ -84,6 +88,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (status.ok()) status = SuperviseJob();
     state_.RecordError(status);
     if (status.ok()) status = CommitFiles();
+    if (status.ok()) {
+      state_.UpdateValue([](JobProgress& progress) { progress.is_committed = true; });
+      state_.WaitUntil(std::not_fn(&JobProgress::is_confirmation_pending)).IgnoreError();
+    }
     if (!status.ok()) status = AbortJob(UseOptionNames(status));
     exit_status_.set_value(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
     display.join();
@@ -145,18 +153,12 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       RecordTime(&JobTimeline::split_check_end);
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
-    FF_RETURN_IF_ERROR(RunTasks(MergedFiles::RestoreHeader(program), write));
+    FF_RETURN_IF_ERROR(RunTasks(program, write));
     FF_RETURN_IF_ERROR(output_.PrepareCommit());
     SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
     // A wrapper script can read the merged files.
     FF_ASSIGN_OR_RETURN(effects.log_text, merged_files_.CommitFiles());
-    queue_.ConfirmOutputs();
-
-    const auto are_clones_final = [](const JobProgress& progress) {
-      return progress.fork.are_clones_final;
-    };
-    FF_RETURN_IF_ERROR(
-        state_.WaitUntil(are_clones_final, Clock::now() + kCloneExitTimeout).status());
+    FF_RETURN_IF_ERROR(ScheduleConfirmation(program, effects));
     FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(effects));
     FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write, wrapper_output));
     RecordTime(&JobTimeline::merge_end);
@@ -170,24 +172,63 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return absl::OkStatus();
   }
 
+  // The fork succeeds with the confirmation of its outputs, so that should follow the commit.
+  absl::Status ScheduleConfirmation(const proto::ProgramDescription& program,
+                                    const SideEffects& effects) {
+    // The exit of such a parent waits for the end of the fork's snapshot.
+    if (program.is_in_container() || std::ranges::count(effects.removals, "", &Removal::path) > 0) {
+      return ConfirmOutputs();
+    }
+    state_.UpdateValue([](JobProgress& progress) { progress.is_confirmation_pending = true; });
+    StartThread([](MapJob& job) -> absl::Status {
+      FF_RETURN_IF_ERROR(
+          job.state_.WaitUntil(&JobProgress::is_committed, Clock::now() + kConfirmationTimeout)
+              .status());
+      absl::Status status = job.ConfirmOutputs();
+      job.state_.UpdateValue(
+          [](JobProgress& progress) { progress.is_confirmation_pending = false; });
+      return status;
+    });
+    const auto knows_all_clones = [](const JobProgress& progress) {  // For the report.
+      return std::ranges::all_of(progress.tasks, [&progress](const TaskRecord& task) {
+        return std::cmp_less_equal(task.run.clone_id, progress.fork.clone_count);
+      });
+    };
+    return state_.WaitUntil(knows_all_clones, Clock::now() + kCloneExitTimeout).status();
+  }
+
+  absl::Status ConfirmOutputs() {
+    queue_.ConfirmOutputs();
+    const auto are_clones_final = [](const JobProgress& progress) {
+      return progress.fork.are_clones_final;
+    };
+    return state_.WaitUntil(are_clones_final, Clock::now() + kCloneExitTimeout).status();
+  }
+
   absl::Status StartMerge(const proto::ProgramDescription& program) {
     MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
                          ListLanePaths(options_)};
     std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
     options.has_read_groups = !options_.read_group_values.empty();
     if (options.collects_files || !program.merge_plan().files().empty())
-      queue_.EnableFileCollection();
+      queue_.EnableFileCollection(options.collects_files);
     encoding_.SetReadExtraction(GetReadExtraction(program.merge_plan()));
     return merged_files_.StartMerge(program, std::move(options));
   }
 
-  absl::Status RunTasks(std::string_view parent_output, const OutputMerger::Writer& write) {
+  absl::Status RunTasks(const proto::ProgramDescription& program,
+                        const OutputMerger::Writer& write) {
+    const std::string parent_output = MergedFiles::RestoreHeader(program);
     encoding_.SetParentOutput(parent_output);
     const uint64_t first_task_id = queue_.GetNextTaskId();
     StartThread(&MapJob::SubmitTasks);
     OutputMerger merger(write, options_.header_line_count);
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
+      if (task.has_second_pass && has_several_tasks_ && !options_.allow_split_dependence &&
+          !program.second_pass_error().empty()) {
+        return absl::FailedPreconditionError(program.second_pass_error());
+      }
       FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
       state_.UpdateValue([&task](JobProgress& progress) {
         progress.side_effects.has_match |= !task.has_no_match;
@@ -198,7 +239,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     };
     FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_,
                                           std::bind_front(&MapJob::ConsumeTaskFile, this)));
-    return sort_ == nullptr ? absl::OkStatus() : sort_->WriteSortedOutput();
+    return sort_ == nullptr ? absl::OkStatus()
+                            : sort_->WriteSortedOutput(program.is_nondeterministic());
   }
 
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
@@ -219,6 +261,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (program.merge_plan().repeats_last_fasta_line()) cutter_->EnableBlankLinesAtFastaCuts();
     if (program.merge_plan().needs_read_names() && !options_.allow_split_dependence)
       cutter_->RequireReadNames();
+    // A sorted job keeps idle hosts, which a job that writes its input may need.
+    if (sort_ != nullptr) FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
     queue_.SetOutputCheck(
         std::bind_front(&OpenedFileCheck::CheckTaskOutput, OpenedFileCheck(*parent_)));
     FF_RETURN_IF_ERROR(queue_.OpenQueue(options_.fork_options.clone_count,
@@ -264,6 +308,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
       if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
+      if (!task.is_last) has_several_tasks_ = true;
       encoding_.AddRequest(task);
       TaskRecord record{.first_record_index = task.first_record_index,
                         .record_count = task.record_count,
@@ -312,6 +357,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
       FF_RETURN_IF_ERROR(report_->PrepareCommit());
     }
     FF_RETURN_IF_ERROR(collection_->CommitFiles());
+    merged_files_.KeepFiles();
     FF_RETURN_IF_ERROR(output_.Commit());
     if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->GetIndex().CommitIndex());
     return report_.has_value() ? report_->Commit() : absl::OkStatus();
@@ -347,6 +393,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   std::unique_ptr<TaskCutter> cutter_;
   JobQueue queue_;
   std::unique_ptr<SortJob> sort_;  // Null without --sort.
+  std::atomic<bool> has_several_tasks_ = false;
   std::atomic<int> signal_number_ = 0;
 };
 
@@ -355,6 +402,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
+  StartCleanupProcess();
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));

@@ -59,8 +59,10 @@ class TaskCollector {
 
   absl::Status WriteOutput(const ReceivedTask& task, const BufferAllocator& allocate_buffer,
                            std::future<absl::Status> previous_write) {
-    for (const TaskFile& file : task.output.files) {
-      FF_RETURN_IF_ERROR(consume_file_(task.task_id - first_task_id_, file));
+    for (const auto* files : {&task.output.files, &task.output.temporary_files}) {
+      for (const TaskFile& file : *files) {
+        FF_RETURN_IF_ERROR(consume_file_(task.task_id - first_task_id_, file));
+      }
     }
     const size_t text_bytes = task.output.text_bytes;
     std::unique_ptr<char[]> large_buffer;

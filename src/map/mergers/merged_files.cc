@@ -2,11 +2,13 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "map/file_checksum.h"
 #include "map/mergers/alignment_mergers.h"
 #include "map/mergers/junction_merger.h"
 #include "map/mergers/kraken_report_merger.h"
 #include "map/mergers/star_count_mergers.h"
 #include "map/mergers/summary_merger.h"
+#include "map/output/cleanup_process.h"
 #include "map/output/output_path.h"
 #include "map/output/path_lock.h"
 
@@ -121,16 +123,30 @@ absl::StatusOr<std::string> MergedFiles::CommitFiles() {
   }
   for (auto& [path, output] : outputs_) {
     if (has_shared_paths_) FF_RETURN_IF_ERROR(RenameEarlierFile(path));
+    const fs::path real_path = ResolveOutputPath(path).value_or(path);
+    const bool is_new = !output.IsStream() && access(real_path.c_str(), F_OK) != 0;
     FF_RETURN_IF_ERROR(output.Commit());
+    if (!is_new) continue;
+    new_paths_[real_path] = ReadFileIdentity(real_path);
+    ScheduleCleanup(real_path);
   }
   outputs_.clear();  // A wrapper script can wait for the reader of a FIFO.
   return log_merger_ == nullptr ? "" : log_merger_->FinishFile();
+}
+
+void MergedFiles::KeepFiles() {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [path, identity] : new_paths_) CancelCleanup(path);
 }
 
 void MergedFiles::DiscardFiles() {
   const absl::MutexLock lock(&mutex_);
   is_discarded_ = true;
   for (const auto& [path, output] : outputs_) output.Discard();
+  for (const auto& [path, identity] : new_paths_) {
+    CancelCleanup(path);
+    if (ReadFileIdentity(path) == identity) unlink(path.c_str());
+  }
 }
 
 // A clone's host can resolve directories differently, so a unique base name matches too.

@@ -44,6 +44,10 @@ class MergedFiles {
   // once all files are durable under their real paths.
   absl::StatusOr<std::string> CommitFiles();
 
+  // Until this call, the end of the process deletes the files that CommitFiles has created.
+  void KeepFiles();
+
+  // Deletes the temporary files, and those that CommitFiles has created without replacing one.
   void DiscardFiles();
 
  private:
@@ -68,6 +72,8 @@ class MergedFiles {
   std::unique_ptr<FileMerger> log_merger_;  // Can be null.
   absl::Mutex mutex_;
   std::map<std::filesystem::path, OutputFile> outputs_ ABSL_GUARDED_BY(mutex_);
+  // With the result of ReadFileIdentity for each.
+  std::map<std::filesystem::path, std::pair<uint64_t, int64_t>> new_paths_ ABSL_GUARDED_BY(mutex_);
   bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

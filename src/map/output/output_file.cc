@@ -9,6 +9,8 @@
 #include "base/procfs.h"
 #include "base/random.h"
 #include "base/text_file.h"
+#include "map/input/spool_file.h"
+#include "map/output/cleanup_process.h"
 #include "map/output/output_path.h"
 
 namespace flockfork {
@@ -80,6 +82,7 @@ absl::StatusOr<OutputFile> OutputFile::CreateTemporary(const std::string& path,
     return MakeErrnoError("cannot create output %s in the directory %s", path,
                           real_path.parent_path().string());
   }
+  ScheduleCleanup(temporary_path);
   OutputFile file(real_path, temporary_path, std::move(fd), std::move(format_check));
   file.given_path_ = path;
   file.has_private_mode_ = mode != DEFFILEMODE;
@@ -98,6 +101,7 @@ BufferAllocator OutputFile::CreateBufferAllocator() {
 }
 
 absl::Status OutputFile::Write(std::string_view text) {
+  if (spool_fd_.IsValid()) return WriteToSpoolFile(spool_fd_.Get(), text);
   FF_RETURN_IF_ERROR(format_check_.CheckText(text));
   const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
   const bool can_splice = std::ranges::any_of(
@@ -115,10 +119,27 @@ absl::Status OutputFile::Write(std::string_view text) {
   return absl::OkStatus();
 }
 
+absl::Status OutputFile::StartSpool() {
+  FF_ASSIGN_OR_RETURN(spool_fd_, CreateSpoolFile());
+  return absl::OkStatus();
+}
+
+absl::Status OutputFile::FlushSpool() {
+  const UniqueFd fd = std::exchange(spool_fd_, {});
+  std::vector<char> buffer(kPipeBytes);
+  for (uint64_t offset = 0;; offset += buffer.size()) {
+    FF_ASSIGN_OR_RETURN(const size_t byte_count,
+                        ReadFullyAt(fd.Get(), offset, std::as_writable_bytes(std::span(buffer))));
+    if (byte_count == 0) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(Write({buffer.data(), byte_count}));
+  }
+}
+
 absl::Status OutputFile::TruncateFile() {
-  FF_CHECK(!IsStream());
-  if (ftruncate(fd_.Get(), 0) == 0 && lseek(fd_.Get(), 0, SEEK_SET) == 0) return absl::OkStatus();
-  return MakeErrnoError("cannot truncate %s", temporary_path_.native());
+  FF_CHECK(CanTruncate());
+  const int fd = IsStream() ? spool_fd_.Get() : fd_.Get();
+  if (ftruncate(fd, 0) == 0 && lseek(fd, 0, SEEK_SET) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot truncate the temporary file of %s", path_.native());
 }
 
 absl::Status OutputFile::PrepareCommit() {

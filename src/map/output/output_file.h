@@ -38,7 +38,12 @@ class OutputFile {
   absl::Status Write(std::string_view text);
 
   bool IsStream() const { return temporary_path_.empty(); }
-  // Discards what has been written. Must not be called for a stream.
+  // Between these calls, Write appends to a temporary file instead of the stream.
+  absl::Status StartSpool();
+  absl::Status FlushSpool();
+
+  bool CanTruncate() const { return !IsStream() || spool_fd_.IsValid(); }
+  // Discards what has been written. Requires CanTruncate.
   absl::Status TruncateFile();
 
   // Makes the temporary file durable, which takes time and can lack disk space. A job
@@ -71,6 +76,7 @@ class OutputFile {
   std::filesystem::path given_path_;      // Can be a symbolic link to path_.
   std::filesystem::path temporary_path_;  // Empty if fd_ is the destination itself.
   UniqueFd fd_;
+  UniqueFd spool_fd_;
   OutputFormatCheck format_check_;
   std::vector<std::unique_ptr<SpliceBuffer>> splice_buffers_;
   bool has_private_mode_ = false;  // Until it gets the mode of the file that it replaces.

@@ -4,13 +4,18 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <sys/prctl.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 
+#include <algorithm>
 #include <array>
 #include <iostream>
 
+#include "base/socket_io.h"
+#include "base/socket_pair.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
@@ -83,11 +88,64 @@ absl::StatusOr<UniqueFd> PrepareDestination(int fd, const std::filesystem::path&
   return existing_fd;
 }
 
-absl::Status SynchronizeDirectory(const std::filesystem::path& path) {
+// Sets errno on failure.
+bool SynchronizeDirectory(const std::string& path) {
   // A directory that cannot be read cannot be synchronized either.
   const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.IsValid() || fsync(directory.Get()) == 0) return absl::OkStatus();
-  return MakeErrnoError("cannot synchronize the directory %s", path.string());
+  return !directory.IsValid() || fsync(directory.Get()) == 0;
+}
+
+struct Replacement {
+  std::string temporary_path;
+  std::string new_path;
+  std::string directory_path;
+  int source_fd = -1;
+  int existing_fd = -1;  // The destination of a copy, if not negative.
+  std::vector<std::pair<std::string, std::string>> index_renames;  // To hidden names.
+};
+
+struct Outcome {
+  int error_number = 0;
+  bool has_started_copy = false;
+};
+
+// Async-signal-safe.
+Outcome ApplyReplacement(const Replacement& replacement) {
+  const auto hide_index = [](const auto& paths) {
+    return rename(paths.first.c_str(), paths.second.c_str()) == 0 || errno == ENOENT;
+  };
+  if (!std::ranges::all_of(replacement.index_renames, hide_index) ||
+      rename(replacement.temporary_path.c_str(), replacement.new_path.c_str()) != 0) {
+    const Outcome outcome{errno};
+    for (const auto& [path, hidden_path] : replacement.index_renames)
+      rename(hidden_path.c_str(), path.c_str());
+    return outcome;
+  }
+  for (const auto& [path, hidden_path] : replacement.index_renames) unlink(hidden_path.c_str());
+  if (!SynchronizeDirectory(replacement.directory_path)) return {errno};
+  if (replacement.existing_fd < 0) return {};
+  if (!CopyContents(replacement.source_fd, replacement.existing_fd)) return {errno, true};
+  unlink(replacement.new_path.c_str());
+  return {};
+}
+
+// The child finishes the replacement even if this process or its process group is killed.
+Outcome ApplyInChild(const Replacement& replacement) {
+  absl::StatusOr<SocketPair> sockets = CreateSocketPair(SOCK_STREAM);
+  const pid_t pid = sockets.ok() ? fork() : -1;
+  if (pid < 0) return ApplyReplacement(replacement);
+  if (pid == 0) {
+    setsid();
+    prctl(PR_SET_NAME, "ff-map-commit");
+    const Outcome outcome = ApplyReplacement(replacement);
+    SendAll(sockets->remote.Get(), &outcome, sizeof outcome);
+    _exit(EXIT_SUCCESS);
+  }
+  sockets->remote.Reset();
+  Outcome outcome{EINTR, /*has_started_copy=*/replacement.existing_fd >= 0};
+  ReceiveAll(sockets->local.Get(), &outcome, sizeof outcome);
+  waitpid(pid, nullptr, /*options=*/0);
+  return outcome;
 }
 
 }  // namespace
@@ -139,30 +197,34 @@ absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
                          const std::vector<std::string>& index_paths) {
   FF_ASSIGN_OR_RETURN(const UniqueFd existing_fd, PrepareDestination(fd, path));
-  for (const std::string& index_path : index_paths) {
-    if (unlink(index_path.c_str()) != 0 && errno != ENOENT && errno != ENAMETOOLONG) {
-      return MakeErrnoError("cannot delete the outdated index %s", index_path);
-    }
-  }
   // Without its leading dot, the temporary name is one that no failed job deletes.
   const std::filesystem::path new_path =
       existing_fd.IsValid() ? path.parent_path() / temporary_path.filename().native().substr(1)
                             : path;
-  if (rename(temporary_path.c_str(), new_path.c_str()) != 0) {
-    return MakeErrnoError("cannot save output %s", path.string());
+  Replacement replacement{temporary_path, new_path, path.parent_path(), fd, existing_fd.Get()};
+  for (const std::filesystem::path index_path : index_paths) {
+    if (std::error_code error; !exists(symlink_status(index_path, error))) continue;
+    replacement.index_renames.emplace_back(
+        index_path, index_path.parent_path() / absl::StrCat(temporary_path.filename().native(), ".",
+                                                            replacement.index_renames.size()));
   }
-  FF_RETURN_IF_ERROR(SynchronizeDirectory(path.parent_path()));
-  if (!existing_fd.IsValid()) return absl::OkStatus();
-  std::cerr << absl::StrFormat(
-      "flockfork: overwriting %s in place, to keep its links and owner; if that is interrupted, "
-      "the complete output stays in %s\n",
-      path.string(), new_path.string());
-  if (!CopyContents(fd, existing_fd.Get())) {
-    return MakeErrnoError("the complete output is in %s, but overwriting %s with it failed",
-                          new_path.string(), path.string());
+  if (existing_fd.IsValid()) {
+    std::cerr << absl::StrFormat(
+        "flockfork: overwriting %s in place, to keep its links and owner; if that is interrupted, "
+        "the complete output stays in %s\n",
+        path.string(), new_path.string());
   }
-  unlink(new_path.c_str());
-  return absl::OkStatus();
+  const bool is_one_call = !existing_fd.IsValid() && replacement.index_renames.empty();
+  const Outcome outcome = is_one_call ? ApplyReplacement(replacement) : ApplyInChild(replacement);
+  if (outcome.error_number == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(
+      outcome.error_number,
+      outcome.has_started_copy
+          ? absl::StrFormat("the complete output is in %s, but overwriting %s with it failed",
+                            new_path.string(), path.string())
+          : absl::StrCat(
+                "cannot save output ", path.string(),
+                replacement.index_renames.empty() ? "" : ", or delete its outdated index"));
 }
 
 }  // namespace flockfork

@@ -25,7 +25,8 @@ std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 // Durably moves the contents of `temporary_path`, which is open as `fd` for reading and writing, to
 // `path`, and deletes `index_paths` just before. An existing file keeps its owner, mode, extended
 // attributes and hard links. If a rename cannot preserve them, the contents are copied. Until that
-// copy is durable, they have a further name, which is printed to standard error.
+// copy is durable, they have a further name, which is printed to standard error. Once
+// the first entry has changed, the death of the calling process does not stop the replacement.
 absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
                          const std::vector<std::string>& index_paths);

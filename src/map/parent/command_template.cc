@@ -27,8 +27,8 @@ bool IsInertInShell(const std::string& path) {
 // A program may test that its input exists and is a regular file, on any host.
 std::string GetSubstitutePath(const std::string& path, size_t input_index) {
   const bool is_fasta = MatchesGlob("*.@(fa|fna|faa|fasta)?(.+([a-z0-9]))", path);
-  return GetLibraryDirectory() / absl::StrCat("flockfork/", kSubstituteNamePrefix, input_index + 1,
-                                              is_fasta ? ".fasta" : ".fastq");
+  return GetLibraryDirectory() / absl::StrCat("flockfork/", kSubstituteNamePrefix, "_",
+                                              input_index + 1, is_fasta ? ".fasta" : ".fastq");
 }
 
 absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size_t input_index) {
@@ -122,6 +122,9 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, input_value, path));
     FF_ASSIGN_OR_RETURN(ShimInput input, DescribeInput(path, arguments));
     input.is_substitute = path == GetSubstitutePath(path, command.inputs.size());
+    input.is_partial = path != input_value;
+    std::error_code error;
+    input.canonical_path = std::filesystem::canonical(path, error);
     for (const std::string& placeholder : placeholders) {
       replacements.emplace_back(placeholder, input.argument);
     }

@@ -55,8 +55,9 @@ TEST_F(CommandTemplateTest, KeepsCompressionSuffixOnlyForProgramsThatIgnoreIt) {
   EXPECT_EQ(ExpandCommand({"nice", "/bin/bwa", "{}"}, {"r.fq.gz"})->arguments[2], "r.fq.gz");
   EXPECT_EQ(ExpandCommand({"sh", "-c", "bwa {}"}, {"r.fq.gz"})->arguments[2], "bwa r.fq.gz");
   EXPECT_THAT(ExpandCommand({"x", "--index", "bwa", "{}"}, {"r.fq.gz"})->arguments[3],
-              EndsWith("/reads_1.fastq"));
-  EXPECT_THAT(ExpandCommand({"bwa", "{}"}, {"r.fa.xz"})->arguments[1], EndsWith("/reads_1.fasta"));
+              EndsWith("/flockforkreads_1.fastq"));
+  EXPECT_THAT(ExpandCommand({"bwa", "{}"}, {"r.fa.xz"})->arguments[1],
+              EndsWith("/flockforkreads_1.fasta"));
 }
 
 TEST_F(CommandTemplateTest, NeverInsertsShellSyntaxIntoAScript) {

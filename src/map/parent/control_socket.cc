@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "map/control_protocol.h"
+#include "map/output/cleanup_process.h"
 
 namespace flockfork {
 
@@ -35,6 +36,7 @@ absl::Status ControlSocket::CreateSocketIn(const std::filesystem::path& parent_d
   std::string directory = std::filesystem::absolute(parent_directory) / "flockfork-map-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return MakeErrnoError("cannot create %s", directory);
   directory_ = directory;
+  ScheduleCleanup(directory_);
   FF_ASSIGN_OR_RETURN(listener_, map_protocol::CreateListener(GetPath()));
   return absl::OkStatus();
 }

@@ -1,11 +1,14 @@
 #include "map/parent/held_program.h"
 
+#include <absl/strings/match.h>
+
 #include <iostream>
 #include <thread>
 
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
+#include "map/executable_file.h"
 #include "map/formats/encoder_files.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/opened_file_check.h"
@@ -22,13 +25,19 @@ using map_protocol::Order;
 // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
+constexpr char kEnvPath[] = "/usr/bin/env";
 
 }  // namespace
 
 absl::Status HeldProgram::StartProgram(const CommandExecutor& execute) {
   FF_RETURN_IF_ERROR(socket_.CreateSocket());
-  FF_RETURN_IF_ERROR(
-      process_.Start(command_.arguments, {command_.inputs, socket_.GetPath()}, execute));
+  std::vector<std::string> arguments = command_.arguments;
+  // Only a process with the shim can start the tracer of a statically linked launcher.
+  if (!absl::StrContains(arguments[0], '=') && access(kEnvPath, X_OK) == 0 &&
+      BypassesShim(FindExecutable(arguments[0].c_str(), /*searches_path=*/true))) {
+    arguments.insert(arguments.begin(), kEnvPath);
+  }
+  FF_RETURN_IF_ERROR(process_.Start(arguments, {command_.inputs, socket_.GetPath()}, execute));
   for (const auto method : {&HeldProgram::ServeRequests, &HeldProgram::WatchProgram}) {
     std::thread([program = shared_from_this(), method] {
       program->state_.RecordError(std::invoke(method, *program));
@@ -62,7 +71,7 @@ absl::StatusOr<std::string> HeldProgram::ForkProgram(const map_protocol::ForkOrd
 }
 
 absl::Status HeldProgram::CheckOpenedFiles(std::span<const OpenedFile> files) {
-  const absl::Status status = CompareWithParentFiles(parent_, files);
+  const absl::Status status = CompareWithParentFiles(parent_, start_time_ns_, files);
   // The files of a container can be reached only through its process.
   std::error_code error;
   return status.ok() || exists(parent_.LocateFile("/"), error) ? status : absl::OkStatus();
@@ -140,8 +149,10 @@ absl::Status HeldProgram::ServeConnection(UniqueFd& connection) {
     case Operation::kGetPolicy:
     case Operation::kGetPolicyAtOpen: {
       const bool opens_input = request.operation == Operation::kGetPolicyAtOpen;
-      FF_ASSIGN_OR_RETURN(payload, SelectEncodedPolicy(peer.pid, opens_input, command_,
-                                                       profile_options_, merge_planner_));
+      FF_ASSIGN_OR_RETURN(
+          payload,
+          SelectEncodedPolicy(peer.pid, opens_input, command_, profile_options_, merge_planner_,
+                              std::filesystem::path(socket_.GetPath()).parent_path()));
       break;
     }
     case Operation::kAnnounceExecution:

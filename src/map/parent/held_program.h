@@ -66,6 +66,7 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
   const ExpandedCommand command_;
   const ProfileOptions profile_options_;
   const std::time_t start_time_ = std::time(nullptr);
+  const int64_t start_time_ns_ = ReadFileClockNanoseconds();
   MergePlanner merge_planner_;
   ControlSocket socket_;
   ProgramProcess process_;

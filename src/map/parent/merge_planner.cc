@@ -16,8 +16,13 @@ absl::Status CheckOutputDirectories(const ProcessDescription& process, proto::Me
   if (process.container_pid == 0) return absl::OkStatus();
   FF_RETURN_IF_ERROR(AddMergedFiles(process, plan));
   for (const std::string& path : ListPlannedPaths(plan)) {
-    const std::filesystem::path directory = (process.working_directory / path).parent_path();
+    std::filesystem::path directory = (process.working_directory / path).parent_path();
     std::error_code error;
+    // STAR creates its output directory.
+    while (directory.has_relative_path() && !exists(directory, error) &&
+           !exists(process.LocateFile(directory), error)) {
+      directory = directory.parent_path();
+    }
     if (directory == "/dev" || directory == "/dev/fd" ||
         equivalent(directory, process.LocateFile(directory), error))
       continue;

@@ -1,6 +1,9 @@
 #include "map/parent/opened_file_check.h"
 
+#include <absl/strings/match.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 #include "map/file_checksum.h"
 
@@ -14,12 +17,86 @@ bool HaveEqualContent(const OpenedFile& file, const OpenedFile& other_file) {
          file.version.size_bytes == other_file.version.size_bytes;
 }
 
+// An entry that has disappeared counts as new.
+bool HasChangedSince(const std::string& path, int64_t time_ns) {
+  struct stat status {};
+  return lstat(path.c_str(), &status) != 0 || ToNanoseconds(status.st_ctim) >= time_ns;
+}
+
+absl::Status MakeListingError(const std::string& path, const std::string& problem) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "each task looks for files in the directory %s after the fork point, and %s; it must have "
+      "the "
+      "same entries on all hosts, unless the program lists it before it reads its input",
+      path, problem));
+}
+
+absl::Status CompareListing(const OpenedFile& directory, const std::string& parent_path) {
+  // For the clock skew and the attribute cache of a network file system.
+  constexpr int64_t kSharedDirectoryMarginNs = 60'000'000'000;
+  const DirectoryListing& listing = directory.listing;
+  const bool is_shared =
+      ReadFileIdentity(parent_path) == std::pair(listing.inode, listing.birth_time_ns);
+  // The job itself and other programs can create and delete entries after this time.
+  const int64_t cutoff_time_ns =
+      listing.worker_start_time_ns - (is_shared ? kSharedDirectoryMarginNs : 0);
+  const auto entries = HashDirectoryEntries(parent_path);
+  for (const auto& [hash, entry] : entries) {
+    if (hash < listing.min_hash || hash > listing.max_hash ||
+        std::ranges::binary_search(listing.hashes, hash) ||
+        std::ranges::binary_search(listing.new_hashes, hash) ||
+        HasChangedSince(entry.path(), cutoff_time_ns)) {
+      continue;
+    }
+    return MakeListingError(directory.path,
+                            entry.path().filename().native() + " is missing on a clone's host");
+  }
+  if ((is_shared && HasChangedSince(parent_path + "/.", cutoff_time_ns)) ||
+      std::ranges::all_of(listing.hashes, [&](uint32_t hash) { return entries.contains(hash); })) {
+    return absl::OkStatus();
+  }
+  return MakeListingError(directory.path, "one of its entries is missing on the parent's host");
+}
+
+// Programs also test for the directories of their settings, caches and outputs. So only one counts
+// that is older than the command, and that is an argument or below the working directory.
+bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
+                     const std::string& path) {
+  const std::filesystem::path parent_path = parent.LocateFile(path);
+  std::error_code error;
+  if (!is_directory(parent_path, error) || is_empty(parent_path, error) ||
+      equivalent(parent_path, parent.LocateFile("."), error) ||
+      HasChangedSince(parent_path / ".", start_time_ns)) {
+    return false;
+  }
+  for (const auto& [hash, entry] : HashDirectoryEntries(parent_path)) {
+    // Python tests each directory of its search path.
+    if (entry.path().extension() == ".py" || entry.path().extension() == ".dist-info") return false;
+  }
+  const std::string relative_path = (parent.working_directory / path)
+                                        .lexically_normal()
+                                        .lexically_relative(parent.working_directory);
+  return !absl::StrContains("/" + relative_path, "/.") ||
+         std::ranges::any_of(SplitArgumentLists(parent.arguments),
+                             [&](const std::string& argument) {
+                               return !argument.empty() &&
+                                      equivalent(parent.LocateFile(argument), parent_path, error);
+                             });
+}
+
 }  // namespace
 
-absl::Status CompareWithParentFiles(const ProcessDescription& parent,
+absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
                                     std::span<const OpenedFile> files) {
   for (const OpenedFile& file : files) {
     const std::string path = parent.LocateFile(file.path);
+    if (file.is_listed) {
+      FF_RETURN_IF_ERROR(CompareListing(file, path));
+      continue;
+    }
+    if (IsMissing(file) && IsDataDirectory(parent, start_time_ns, file.path)) {
+      return MakeListingError(file.path, "that directory is missing on a clone's host");
+    }
     OpenedFile parent_file;
     if (access(path.c_str(), R_OK) == 0) {
       parent_file.version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
@@ -40,6 +117,14 @@ absl::Status CompareWithParentFiles(const ProcessDescription& parent,
 absl::Status OpenedFileCheck::CheckTaskOutput(const TaskOutput& output) {
   std::vector<OpenedFile> new_files;
   for (const OpenedFile& file : output.opened_files) {
+    if (file.is_listed) {
+      const std::span hashes(file.listing.hashes);
+      const std::string_view bytes(reinterpret_cast<const char*>(hashes.data()),
+                                   hashes.size_bytes());
+      if (checked_listings_.emplace(file.path, std::hash<std::string_view>()(bytes)).second)
+        new_files.push_back(file);
+      continue;
+    }
     const auto [entry, is_new] = files_by_path_.try_emplace(file.path, file);
     if (is_new) new_files.push_back(file);
     if (!HaveEqualContent(file, entry->second)) {

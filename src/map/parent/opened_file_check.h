@@ -9,8 +9,9 @@
 
 namespace flockfork {
 
-// Fails unless `parent` would read the same bytes from each of `files`.
-absl::Status CompareWithParentFiles(const ProcessDescription& parent,
+// Fails unless `parent` would read the same bytes or entries from each of `files`. Its command
+// has started at `start_time_ns`.
+absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
                                     std::span<const OpenedFile> files);
 
 // Compares a file with the parent's when a task first reports it, and with that report afterwards.
@@ -23,6 +24,7 @@ class OpenedFileCheck {
  private:
   JobParent& parent_;
   std::map<std::string, OpenedFile> files_by_path_;
+  std::set<std::pair<std::string, size_t>> checked_listings_;  // A path, and a hash of its entries.
 };
 
 }  // namespace flockfork

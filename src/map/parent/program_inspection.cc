@@ -12,18 +12,6 @@
 namespace flockfork {
 namespace {
 
-bool IsNamedAfter(const std::filesystem::path& substitute_path, const std::string& path,
-                  const ExpandedCommand& command, const proto::MergePlan& plan) {
-  if (MatchesGlob("?(*/)" + substitute_path.filename().native() + "!(|.gz)", path)) return true;
-  const std::string stem = substitute_path.stem();
-  // The user can have chosen the same stem, also through a pattern for mates such as reads#.fq.
-  const std::string mate_path = absl::StrReplaceAll(
-      path, {{stem, absl::StrCat(kSubstituteNamePrefix, stem.ends_with('1') ? 2 : 1)}});
-  return MatchesGlob("?(*/)" + stem + "?([-._/]*)", path) &&
-         !absl::StrContains(command.original_text, stem) &&
-         std::ranges::count(ListPlannedPaths(plan), mate_path) == 0;
-}
-
 absl::Status CheckSubstituteUse(const ProcessDescription& parent, const ExpandedCommand& command,
                                 const proto::MergePlan& plan) {
   for (const ShimInput& input : command.inputs) {
@@ -37,12 +25,18 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
                             " gets the input more often than the command names it; if that is "
                             "intended, write {} once for each use; otherwise");
     }
+    for (const std::string& argument : parent.arguments) {
+      // A field of a read group, such as SM:NAME.
+      const std::string pattern = absl::StrCat("*[A-Z][A-Z]:", kSubstituteNamePrefix, "*");
+      if (!command.is_resident && MatchesGlob(pattern, argument))
+        return MakeDerivedPathError(argument);
+    }
     const std::filesystem::path substitute_path = input.absolute_path;
     for (const std::string& path : ListPlannedPaths(plan)) {
       if ((parent.working_directory / path)
               .native()
               .starts_with((substitute_path.parent_path() / "").native()) ||
-          (!command.is_resident && IsNamedAfter(substitute_path, path, command, plan))) {
+          (!command.is_resident && absl::StrContains(path, kSubstituteNamePrefix))) {
         return MakeDerivedPathError(path);
       }
     }
@@ -50,12 +44,31 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
   return absl::OkStatus();
 }
 
+// With --fork-in, an input's path keeps its suffix. A wrapper that would decompress it gets a link.
+void HideInputSuffixes(pid_t pid, const ExpandedCommand& command, const ProfileOptions& options,
+                       const std::filesystem::path& link_directory,
+                       std::vector<std::string>& replacement_arguments) {
+  const ProcessDescription process = DescribeProcess(pid, /*inputs=*/{});
+  for (size_t index = 0; index < command.inputs.size(); ++index) {
+    const ShimInput& input = command.inputs[index];
+    if (std::ranges::count(process.arguments, input.argument) == 0 ||
+        !DecompressesInput(process, input.argument, options))
+      continue;
+    const std::filesystem::path link_path = link_directory / absl::StrCat("input", index + 1);
+    std::error_code error;
+    create_symlink(input.absolute_path, link_path, error);
+    if (replacement_arguments.empty()) replacement_arguments = process.arguments;
+    std::ranges::replace(replacement_arguments, input.argument, link_path.native());
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, bool opens_input,
                                                 const ExpandedCommand& command,
                                                 const ProfileOptions& options,
-                                                MergePlanner& planner) {
+                                                MergePlanner& planner,
+                                                const std::filesystem::path& link_directory) {
   const ProcessDescription process = DescribeProcess(pid, command.inputs);
   FF_ASSIGN_OR_RETURN(ProcessPolicy policy, SelectProcessPolicy(process, opens_input, options));
   if (policy.input_policy == InputPolicy::kProvideRealFile && !command.names_whole_inputs) {
@@ -68,6 +81,9 @@ absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, bool opens_input,
   if (policy.has_input && MayLeadToFork(process, options)) {
     FF_ASSIGN_OR_RETURN(policy.replacement_arguments,
                         planner.SelectReplacementArguments(pid, options));
+    if (!options.process_pattern.empty()) {
+      HideInputSuffixes(pid, command, options, link_directory, policy.replacement_arguments);
+    }
     policy.merged_file_paths = ListMergedPaths(DescribeProcess(pid, /*inputs=*/{}));
   }
   return EncodePolicy(policy);
@@ -87,6 +103,13 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_input_count(command.inputs.size());
   program.set_working_directory(parent.working_directory.native());
   program.set_batch_base_count(GetBatchBaseCount(parent.executable_name, parent.arguments));
+  if (parent.executable_name == "minimap2") {
+    program.set_second_pass_error(
+        "the index has several parts, so minimap2's records would be in another order than in a "
+        "plain run; build the index with a larger -I, or pass --allow-split-dependence");
+  }
+  program.set_is_nondeterministic(std::ranges::count(parent.arguments, "--non-deterministic") > 0 ||
+                                  !DescribeKnownDependence(parent, options).empty());
   program.set_is_vouched(IsVouchedCommand(parent, options));
   if (program.is_vouched()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);

@@ -195,6 +195,14 @@ bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& opti
   return std::ranges::any_of(profile.child_process_names, std::bind_front(MatchesGlob, pattern));
 }
 
+bool DecompressesInput(const ProcessDescription& process, const std::string& path,
+                       const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfile(process, options);
+  return !profile.child_process_names.empty() &&
+         profile.policy.input_policy != InputPolicy::kProvideEmptyFile &&
+         (path.ends_with(".gz") ? !profile.ignores_gzip_suffix : path.ends_with(".bz2"));
+}
+
 bool HasVouchedCommands(const ProcessDescription& process, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   // A script can have any name.

@@ -40,6 +40,11 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
 // Returns whether --fork-in permits `process` or a program that it starts as a wrapper.
 bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& options);
 
+// Returns whether `process` is an aligner's wrapper that would pipe the input `path` through a
+// decompressor.
+bool DecompressesInput(const ProcessDescription& process, const std::string& path,
+                       const ProfileOptions& options);
+
 // Returns whether a profile vouches for any command of the executable of `process`.
 bool HasVouchedCommands(const ProcessDescription& process, const ProfileOptions& options);
 

@@ -31,7 +31,9 @@ enum class FileAccess : uint32_t {
   kChange,          // The process writes, renames or deletes the file or directory, or may do so.
   kLinkResolution,  // The path has a symbolic link. A zero byte and its canonical form follow it.
   kDeferredRemoval,
-  kFailedLookup,  // stat(2) or access(2) has not found the path.
+  kFailedLookup,   // stat(2) or access(2) has not found the path.
+  kListing,        // The process lists the directory, which can be missing.
+  kImportListing,  // Python does so to find a module.
 };
 
 struct FileLogEntry {

@@ -1,11 +1,30 @@
 #include "map/resident/remote_parent.h"
 
+#include <array>
 #include <iostream>
+#include <numeric>
 
 #include "admin/framing.h"
 #include "map/output/stale_logs.h"
 
 namespace flockfork {
+namespace {
+
+std::array<OpenedFile, 2> SplitListing(const OpenedFile& directory) {
+  std::array parts{directory, directory};
+  parts[0].listing.max_hash = std::midpoint(directory.listing.min_hash, directory.listing.max_hash);
+  parts[1].listing.min_hash = parts[0].listing.max_hash + 1;
+  for (OpenedFile& part : parts) {
+    const auto is_outside = [&part](uint32_t hash) {
+      return hash < part.listing.min_hash || hash > part.listing.max_hash;
+    };
+    std::erase_if(part.listing.hashes, is_outside);
+    std::erase_if(part.listing.new_hashes, is_outside);
+  }
+  return parts;
+}
+
+}  // namespace
 
 absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
   FF_ASSIGN_OR_RETURN(const std::string response, CallParent({}));
@@ -32,6 +51,10 @@ absl::Status RemoteParent::CheckOpenedFiles(std::span<const OpenedFile> files) {
   if (call.opened_files().size() > kMaxAdminRequestBytes / 2 && files.size() > 1) {
     FF_RETURN_IF_ERROR(CheckOpenedFiles(files.first(files.size() / 2)));
     return CheckOpenedFiles(files.subspan(files.size() / 2));
+  }
+  if (call.opened_files().size() > kMaxAdminRequestBytes / 2 && files[0].is_listed &&
+      files[0].listing.hashes.size() + files[0].listing.new_hashes.size() > 1) {
+    return CheckOpenedFiles(SplitListing(files[0]));
   }
   const std::string error = CallParent(std::move(call)).value_or("");  // A job outlives its parent.
   return error.empty() ? absl::OkStatus() : absl::FailedPreconditionError(error);

@@ -10,6 +10,7 @@
 #include "base/guest_protocol.h"
 #include "base/procfs.h"
 #include "base/random.h"
+#include "map/output/cleanup_process.h"
 #include "map/output/stale_logs.h"
 #include "map/parent/held_program.h"
 #include "map/resident/loaded_files.h"
@@ -133,6 +134,7 @@ absl::Status ServeResidentParent(const ResidentParentOptions& options,
                                  const CommandExecutor& execute) {
   FF_ASSIGN_OR_RETURN(ExpandedCommand command,
                       ExpandResidentCommand(options.command, options.profile_options));
+  StartCleanupProcess();
   return std::make_shared<ResidentParent>(options, std::move(command))->ServeJobs(execute);
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/file_delegation.h"
+#include "map/shim/call_restart.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/inherited_files.h"
@@ -85,7 +86,9 @@ int InterposeUnlinkAt(int directory_fd, const char* path, int flags) {
   CallShim([&](Shim& /*shim*/) {
     is_deferred = DeferRemoval(directory_fd, path, (flags & AT_REMOVEDIR) != 0);
   });
-  if (!is_deferred) return static_cast<int>(syscall(SYS_unlinkat, directory_fd, path, flags));
+  if (!is_deferred)
+    return CallWithRestart(
+        [=] { return static_cast<int>(syscall(SYS_unlinkat, directory_fd, path, flags)); });
   const int saved_errno = errno;
   const int64_t result = TEMP_FAILURE_RETRY(
       syscall(SYS_unlinkat, directory_fd, path, file_delegation::kHideEntryFlag));

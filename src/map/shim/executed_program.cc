@@ -1,46 +1,34 @@
 #include "map/shim/executed_program.h"
 
 #include <absl/strings/str_split.h>
-#include <elf.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <link.h>
 
 #include <set>
 
 #include "base/unique_fd.h"
+#include "map/executable_file.h"
 #include "map/shim/loaded_file_log.h"
+#include "map/tracer/tracer_command.h"
 
 namespace flockfork {
 namespace {
 
-std::string FindExecutable(const char* file, bool searches_path) {
-  if (!searches_path || std::strchr(file, '/') != nullptr)
-    return access(file, X_OK) == 0 ? file : "";
-  const char* const directories = std::getenv("PATH");
-  for (const absl::string_view directory :
-       absl::StrSplit(directories != nullptr ? directories : "/bin:/usr/bin", ':')) {
-    std::string path = absl::StrCat(directory.empty() ? "." : directory, "/", file);
-    if (access(path.c_str(), X_OK) == 0) return path;
-  }
-  return "";
+// For other files, the caller of execve(2) needs the error.
+bool HasExecutableFormat(const std::string& path) {
+  const UniqueFd fd(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+  std::string magic(SELFMAG, '\0');
+  return pread(fd.Get(), magic.data(), magic.size(), 0) == SELFMAG &&
+         (magic == ELFMAG || magic.starts_with("#!"));
 }
 
-bool IsStaticallyLinked(const std::string& path) {
-  const UniqueFd fd(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
-  const auto read_value = [&fd](auto& value, uint64_t offset) {
-    return pread(fd.Get(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value;
-  };
-  Elf64_Ehdr header{};
-  if (!read_value(header, 0) || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return false;
-  if (header.e_ident[EI_CLASS] != ELFCLASS64) return true;  // It cannot load the shim either.
-  for (size_t index = 0; index < header.e_phnum; ++index) {
-    Elf64_Phdr segment{};
-    if (!read_value(segment, header.e_phoff + index * header.e_phentsize) ||
-        segment.p_type == PT_INTERP) {
-      return false;
-    }
-  }
-  return true;
+std::string GetTracerPath() {
+  dl_find_object object{};
+  if (_dl_find_object(reinterpret_cast<void*>(GetTracerPath), &object) != 0) return "";
+  const std::string shim_path = object.dlfo_link_map->l_name;
+  return shim_path.substr(0, shim_path.rfind('/') + 1) + tracer_command::kRelativePath;
 }
 
 bool HasVariable(char* const* environment, const char* pattern) {
@@ -57,25 +45,57 @@ ExecutedProgram DescribeExecutedProgram(const char* file, bool searches_path,
   ExecutedProgram program{FindExecutable(file, searches_path)};
   if (program.path.empty() || arguments == nullptr || *arguments == nullptr ||
       (HasVariable(environment, "LD_PRELOAD=*libflockfork_map.so*") &&
-       HasVariable(environment, "FLOCKFORK_MAP_CONFIG_*") && !IsStaticallyLinked(program.path))) {
+       HasVariable(environment, "FLOCKFORK_MAP_CONFIG_*") && !BypassesShim(program.path))) {
     return program;
   }
+  program.lacks_shim = true;
   while (*++arguments != nullptr) program.unobserved_arguments.emplace_back(*arguments);
   return program;
 }
 
+std::set<std::string> SplitIntoPaths(const std::string& argument) {
+  // It can be a list, an option with its value, or a shell script.
+  std::set<std::string> paths =
+      absl::StrSplit(argument, absl::ByAnyChar(",= \t\n;|&<>()'\""), absl::SkipEmpty());
+  paths.insert(argument);
+  return paths;
+}
+
 absl::Status LogArgumentFiles(const ExecutedProgram& program) {
   for (const std::string& argument : program.unobserved_arguments) {
-    // It can be a list, an option with its value, or a shell script.
-    std::set<std::string> paths =
-        absl::StrSplit(argument, absl::ByAnyChar(",= \t\n;|&<>()'\""), absl::SkipEmpty());
-    paths.insert(argument);
-    for (const std::string& path : paths) {
+    for (const std::string& path : SplitIntoPaths(argument)) {
       if (access(path.c_str(), F_OK) != 0) continue;
       FF_RETURN_IF_ERROR(LogFileOpen(AT_FDCWD, path.c_str(), O_RDWR));
     }
   }
   return absl::OkStatus();
+}
+
+std::optional<TracerCall> CreateTracerCall(const ExecutedProgram& program,
+                                           const std::string& socket_path, char* const* arguments,
+                                           char* const* environment) {
+  const std::string tracer_path = GetTracerPath();
+  if (!HasExecutableFormat(program.path) || access(tracer_path.c_str(), X_OK) != 0)
+    return std::nullopt;
+  TracerCall call;
+  const auto store_string = [&call](std::string text) {
+    return call.strings.emplace_front(std::move(text)).data();
+  };
+  call.arguments = {store_string(tracer_path), store_string(socket_path),
+                    store_string(program.path)};
+  for (; *arguments != nullptr; ++arguments) call.arguments.push_back(*arguments);
+  call.arguments.push_back(nullptr);
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    call.environment.push_back(
+        tracer_command::AffectsTracer(*environment)
+            ? store_string(std::string(tracer_command::kVariablePrefix) + *environment)
+            : *environment);
+  }
+  if (const char* const log_path = GetResidentLogPath()) {
+    call.environment.push_back(store_string(absl::StrCat(kFileLogVariable, "=", log_path)));
+  }
+  call.environment.push_back(nullptr);
+  return call;
 }
 
 }  // namespace flockfork

@@ -28,10 +28,20 @@ Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
 
 namespace {
 
-void InterceptExecute(const char* file, bool searches_path, Strings arguments,
-                      Strings environment) {
-  if (file == nullptr) return;
-  CallShim([=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, environment); });
+// Can redirect the parameters to flockfork-trace. They then point into the result.
+std::optional<TracerCall> InterceptExecute(const char*& file, bool searches_path,
+                                           Strings& arguments, Strings& environment) {
+  std::optional<TracerCall> call;
+  if (file == nullptr) return call;
+  CallShim([&](Shim& shim) {
+    call = shim.InterceptExecute(file, searches_path, arguments, environment);
+  });
+  if (call.has_value()) {
+    file = call->arguments[0];
+    arguments = call->arguments.data();
+    environment = call->environment.data();
+  }
+  return call;
 }
 
 // `list` has the arguments after `name`, a null pointer and, if `has_environment`, the environment.
@@ -77,12 +87,12 @@ int InterposeExecle(const char* path, char* name, ...) {
 }
 
 int InterposeExecve(const char* path, Strings arguments, Strings environment) {
-  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  const auto call = InterceptExecute(path, /*searches_path=*/false, arguments, environment);
   return GetNextDefinition<InterposeExecve>("execve")(path, arguments, environment);
 }
 
 int InterposeExecvpe(const char* file, Strings arguments, Strings environment) {
-  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  const auto call = InterceptExecute(file, /*searches_path=*/true, arguments, environment);
   return GetNextDefinition<InterposeExecvpe>("execvpe")(file, arguments, environment);
 }
 
@@ -96,7 +106,7 @@ int InterposeExecute(const char* file, Strings arguments) {
 
 int InterposeSpawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                    const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
-  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  const auto call = InterceptExecute(path, /*searches_path=*/false, arguments, environment);
   return GetNextDefinition<InterposeSpawn>("posix_spawn")(pid, path, actions, attributes, arguments,
                                                           environment);
 }
@@ -105,7 +115,7 @@ int InterposeSpawnWithSearch(pid_t* pid, const char* file,
                              const posix_spawn_file_actions_t* actions,
                              const posix_spawnattr_t* attributes, Strings arguments,
                              Strings environment) {
-  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  const auto call = InterceptExecute(file, /*searches_path=*/true, arguments, environment);
   return GetNextDefinition<InterposeSpawnWithSearch>("posix_spawnp")(pid, file, actions, attributes,
                                                                      arguments, environment);
 }

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <map>
 
 #include "base/file_delegation.h"
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/merged_file_guard.h"
+#include "map/shim/private_heap.h"
 
 namespace flockfork {
 namespace {
@@ -26,12 +28,39 @@ std::map<std::string, DetachedFile>& GetFilesByPath() {
   return *files;
 }
 
+// A list without a lock, which a child of fork(2) could inherit in the locked state.
+struct WrittenPath {
+  std::string path;
+  const WrittenPath* previous = nullptr;
+};
+std::atomic<const WrittenPath*> last_written_path = nullptr;
+
+// A clone's host can lack a symbolic link in the path by which the program knows the file.
+std::string FindWrittenPath(int fd) {
+  for (const WrittenPath* entry = last_written_path; entry != nullptr; entry = entry->previous) {
+    struct stat status {};
+    if (lstat(entry->path.c_str(), &status) == 0 &&
+        GetFileId(fd) == FileId{status.st_dev, status.st_ino})
+      return entry->path;
+  }
+  return GetDescriptorTarget(fd);
+}
+
 }  // namespace
+
+void RecordWrittenPath(int directory_fd, const char* path) {
+  constexpr size_t kMaxPathCount = 256;
+  static std::atomic<size_t> path_count = 0;
+  if (++path_count > kMaxPathCount) return;
+  const PrivateHeapScope private_heap;
+  auto* const entry = new WrittenPath{GetAbsolutePath(directory_fd, path), last_written_path};
+  while (!last_written_path.compare_exchange_weak(entry->previous, entry)) continue;
+}
 
 absl::Status DetachOutputFile(int fd) {
   const UniqueFd duplicate(fcntl(fd, F_DUPFD_CLOEXEC, 0));
   FF_ASSIGN_OR_RETURN(const UniqueFd null_fd, OpenNullDevice());
-  const std::string path = FindReplacedPath(fd).value_or(GetDescriptorTarget(fd));
+  const std::string path = FindReplacedPath(fd).value_or(FindWrittenPath(fd));
   FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));
   absl::StatusOr<std::string> content =
       ReadTextFile(absl::StrCat("/proc/self/fd/", duplicate.Get()));

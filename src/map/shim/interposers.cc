@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <string_view>
 
+#include "map/shim/call_restart.h"
 #include "map/shim/shim.h"
 #include "map/shim/shim_thread.h"
 #include "map/shim/symbol_export.h"
@@ -61,7 +62,9 @@ int OpenFile(int directory_fd, const char* path, int flags, va_list arguments) {
   const bool has_mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;
   const std::optional<int> fd = InterceptOpen(directory_fd, path, flags);
-  return fd.has_value() ? *fd : next_openat(directory_fd, path, flags, mode);
+  if (fd.has_value()) return *fd;
+  return OpenWithRestart(directory_fd, path,
+                         [=] { return next_openat(directory_fd, path, flags, mode); });
 }
 
 // Returns those flags of open(2) that matter to the shim.
@@ -116,7 +119,8 @@ FILE* InterposeOpenStream(const char* path, const char* mode) {
   static auto* const next_fopen = FindNextDefinition<FILE*(const char*, const char*)>("fopen");
   const int flags = ParseStreamMode(mode);
   const std::optional<int> fd = InterceptOpen(AT_FDCWD, path, flags);
-  if (!fd.has_value()) return next_fopen(path, mode);
+  if (!fd.has_value())
+    return OpenWithRestart(AT_FDCWD, path, [=] { return next_fopen(path, mode); });
   bool is_placeholder = false;
   CallShim([&](Shim& shim) { is_placeholder = shim.IsPlaceholder(*fd); });
   if (is_placeholder) return OpenPlaceholderStream(*fd);

@@ -1,5 +1,6 @@
 // A collecting task's files are not in the host's directories, so readdir appends them to the
 // host's entries. The libc functions that call readdir internally are rebuilt on top of it.
+// The directories that a task lists are also logged.
 #include <dirent.h>
 #include <ftw.h>
 #include <glob.h>
@@ -14,9 +15,15 @@
 #include <vector>
 
 #include "base/file_delegation.h"
+#include "base/next_definition.h"
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "map/shim/call_restart.h"
+#include "map/shim/clone_marker.h"
 #include "map/shim/guest_mutex.h"
+#include "map/shim/loaded_file_log.h"
+#include "map/shim/python_caller.h"
+#include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -26,6 +33,8 @@ using EntryComparison = int(const void*, const void*);
 using GlobErrorHandler = int(const char*, int);
 using TreeVisitor = int(const char*, const struct stat*, int, FTW*);
 
+DIR* InterposeOpenDirectory(const char* path) FF_EXPORT_AS("opendir");
+DIR* InterposeAdoptDirectory(int fd) FF_EXPORT_AS("fdopendir");
 dirent* InterposeReadDirectory(DIR* directory) FF_EXPORT_AS("readdir");
 dirent* InterposeReadDirectory64(DIR* directory) FF_EXPORT_AS("readdir64") FF_ALIAS_OF("readdir");
 int InterposeCloseDirectory(DIR* directory) FF_EXPORT_AS("closedir");
@@ -45,6 +54,22 @@ namespace {
 
 using file_delegation::IsDelegating;
 using UniqueDirectory = std::unique_ptr<DIR, int (*)(DIR*)>;
+
+bool IsInTask() { return FindClonePid().has_value(); }
+
+void LogListing(int directory_fd, const char* path) {
+  CallShim([=](Shim& shim) {
+    // The child of a threaded process may list /proc/self/fd, and must not wait for a lock.
+    if (!shim.IsInTask() || path == nullptr || std::string_view(path) == "/dev/fd") return;
+    const std::string absolute_path = GetAbsolutePath(directory_fd, path);
+    if (absolute_path.empty() || IsSystemFileOfTask(absolute_path + "/")) return;
+    shim.InterceptAccess(
+        IsCalledByPythonImport() ? FileAccess::kImportListing : FileAccess::kListing, directory_fd,
+        path);
+  });
+}
+
+DIR* AdoptDirectory(int fd) { return GetNextDefinition<InterposeAdoptDirectory>("fdopendir")(fd); }
 
 struct PrivateListings {
   GuestMutex mutex;
@@ -67,7 +92,7 @@ DIR* OpenPrivateListing(DIR* directory) {
                          file_delegation::kMergedListingFlag;
   UniqueFd fd(
       static_cast<int>(TEMP_FAILURE_RETRY(syscall(SYS_openat, dirfd(directory), ".", kFlags))));
-  DIR* const private_directory = fd.IsValid() ? fdopendir(fd.Release()) : nullptr;
+  DIR* const private_directory = fd.IsValid() ? AdoptDirectory(fd.Release()) : nullptr;
   if (private_directory == nullptr) return nullptr;
   const GuestMutexLock lock(&listings.mutex);
   return listings.directories[directory] = private_directory;
@@ -123,7 +148,7 @@ int VisitTree(const std::string& path, TreeVisitor* visit, int flags, int level,
     return visit_as(FTW_SLN);
   if (!S_ISDIR(status.st_mode)) return visit_as(S_ISLNK(status.st_mode) ? FTW_SL : FTW_F);
   if (!visited_directories.emplace(status.st_dev, status.st_ino).second) return 0;
-  const UniqueDirectory directory(opendir(path.c_str()), InterposeCloseDirectory);
+  const UniqueDirectory directory(InterposeOpenDirectory(path.c_str()), InterposeCloseDirectory);
   if (directory == nullptr) return visit_as(FTW_DNR);
   int result = is_post_order ? 0 : visit_as(FTW_D);
   while (const dirent* const entry = result == 0 ? ReadMergedEntry(directory.get()) : nullptr) {
@@ -137,6 +162,17 @@ int VisitTree(const std::string& path, TreeVisitor* visit, int flags, int level,
 }
 
 }  // namespace
+
+DIR* InterposeOpenDirectory(const char* path) {
+  LogListing(AT_FDCWD, path);
+  return CallWithRestart(
+      [path] { return GetNextDefinition<InterposeOpenDirectory>("opendir")(path); });
+}
+
+DIR* InterposeAdoptDirectory(int fd) {
+  LogListing(fd, ".");
+  return AdoptDirectory(fd);
+}
 
 dirent* InterposeReadDirectory(DIR* directory) {
   const int saved_errno = errno;
@@ -158,9 +194,9 @@ void InterposeRewindDirectory(DIR* directory) {
 
 int InterposeGlob(const char* pattern, int flags, GlobErrorHandler* handle_error, glob_t* result) {
   static auto* const next_glob = FindNextDefinition<decltype(InterposeGlob)>("glob");
-  if ((flags & GLOB_ALTDIRFUNC) == 0 && IsDelegating()) {
+  if ((flags & GLOB_ALTDIRFUNC) == 0 && (IsInTask() || IsDelegating())) {
     flags |= GLOB_ALTDIRFUNC;
-    result->gl_opendir = [](const char* path) -> void* { return opendir(path); };
+    result->gl_opendir = [](const char* path) -> void* { return InterposeOpenDirectory(path); };
     result->gl_readdir = [](void* stream) {
       return InterposeReadDirectory(static_cast<DIR*>(stream));
     };
@@ -174,8 +210,11 @@ int InterposeGlob(const char* pattern, int flags, GlobErrorHandler* handle_error
 int InterposeScanDirectory(const char* path, dirent*** result, EntryFilter* filter,
                            EntryComparison* compare) {
   static auto* const next_scandir = FindNextDefinition<decltype(InterposeScanDirectory)>("scandir");
-  if (!IsDelegating()) return next_scandir(path, result, filter, compare);
-  const UniqueDirectory directory(opendir(path), InterposeCloseDirectory);
+  if (!IsDelegating()) {
+    LogListing(AT_FDCWD, path);
+    return next_scandir(path, result, filter, compare);
+  }
+  const UniqueDirectory directory(InterposeOpenDirectory(path), InterposeCloseDirectory);
   if (directory == nullptr) return -1;
   std::vector<std::string> entries;
   while (const dirent* const entry = ReadMergedEntry(directory.get())) {
@@ -197,7 +236,9 @@ int InterposeScanDirectory(const char* path, dirent*** result, EntryFilter* filt
 
 int InterposeWalkTree(const char* path, TreeVisitor* visit, int max_fd_count, int flags) {
   static auto* const next_nftw = FindNextDefinition<decltype(InterposeWalkTree)>("nftw");
-  if ((flags & ~(FTW_DEPTH | FTW_PHYS)) != 0 || !IsDelegating())
+  const bool logs_listings = (flags & FTW_DEPTH) == 0 && IsInTask();  // FTW_DEPTH is for a cleanup.
+  if (logs_listings) LogListing(AT_FDCWD, path);
+  if ((flags & ~(FTW_DEPTH | FTW_PHYS)) != 0 || !(logs_listings || IsDelegating()))
     return next_nftw(path, visit, max_fd_count, flags);
   std::set<std::pair<dev_t, ino_t>> visited_directories;
   return VisitTree(path, visit, flags, /*level=*/0, visited_directories);

@@ -3,6 +3,8 @@
 #include <absl/strings/strip.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <thread>
@@ -53,11 +55,6 @@ std::atomic<const TaskLog*>& GetTaskLogPointer() {
 
 const TaskLog& GetTaskLog() { return *GetTaskLogPointer(); }
 
-const char* GetResidentLogPath() {
-  static const char* const path = std::getenv(kFileLogVariable);
-  return path;
-}
-
 // The program can clear its environment, as `env -i` does.
 [[gnu::constructor]] void SaveResidentLogPath() { GetResidentLogPath(); }
 
@@ -94,6 +91,11 @@ void WaitForNextClockTick(int64_t change_time_ns) {
 
 }  // namespace
 
+const char* GetResidentLogPath() {
+  static const char* const path = std::getenv(kFileLogVariable);
+  return path;
+}
+
 absl::StatusOr<int> CreateTaskFileLog() {
   const int64_t time_ns = ReadFileClockNanoseconds();
   const UniqueFd file(memfd_create(absl::StrCat(kTaskLogNamePrefix, time_ns).c_str(), MFD_CLOEXEC));
@@ -111,7 +113,8 @@ int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
   const bool is_in_task = GetTaskLog().is_in_task;
   if (is_in_task ? access == FileAccess::kLinkResolution
-                 : (access == FileAccess::kFailedLookup || GetResidentLogPath() == nullptr)) {
+                 : (access == FileAccess::kFailedLookup || access == FileAccess::kListing ||
+                    GetResidentLogPath() == nullptr)) {
     return absl::OkStatus();
   }
   const PrivateHeapScope private_heap;
@@ -134,6 +137,27 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
   const FileVersion version = ReadFileVersion(directory_fd, path).value_or(FileVersion());
   if (access == FileAccess::kRead && !is_in_task) WaitForNextClockTick(version.change_time_ns);
   return AppendEntry({version, status.st_dev, is_in_task ? 0 : ReadMountId("/"), access}, text);
+}
+
+bool IsSystemFileOfTask(std::string_view path) {
+  constexpr std::array kDirectories = {"/bin/",
+                                       "/etc/",
+                                       "/lib/",
+                                       "/lib64/",
+                                       "/sbin/",
+                                       "/usr/bin/",
+                                       "/usr/lib/",
+                                       "/usr/lib64/",
+                                       "/usr/libexec/",
+                                       "/usr/sbin/",
+                                       "/usr/share/locale/"};
+  return GetTaskLog().is_in_task &&
+         std::ranges::any_of(kDirectories,
+                             [path](const char* directory) { return path.starts_with(directory); });
+}
+
+absl::Status LogApplicationFile(FileAccess access, const char* path) {
+  return IsSystemFileOfTask(path) ? absl::OkStatus() : LogFileAccess(access, AT_FDCWD, path);
 }
 
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {

@@ -6,6 +6,9 @@
 
 namespace flockfork {
 
+// Returns null outside the processes of `flockfork serve`.
+const char* GetResidentLogPath();
+
 // Called in a task's process. Returns the descriptor of a new log, which stays open. The processes
 // that the task starts append to it too, for as long as that process exists.
 absl::StatusOr<int> CreateTaskFileLog();
@@ -15,6 +18,13 @@ int64_t GetTaskStartNanoseconds();
 
 // Logs an access that is about to happen, if the process has a log and that needs it.
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path);
+
+// Returns whether the caller is in a task, and `path` belongs to the operating system, whose
+// programs and libraries can have another patch level on each host.
+bool IsSystemFileOfTask(std::string_view path);
+
+// LogFileAccess, unless IsSystemFileOfTask.
+absl::Status LogApplicationFile(FileAccess access, const char* path);
 
 // LogFileAccess for openat(2).
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags);

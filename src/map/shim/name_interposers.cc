@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "map/shim/call_restart.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -27,8 +28,10 @@ int InterposeRenameWithFlags(int directory_fd, const char* path, int new_directo
                              const char* new_path, unsigned flags) {
   InterceptFileAccess(FileAccess::kChange, directory_fd, path);
   InterceptFileAccess(FileAccess::kChange, new_directory_fd, new_path);
-  return static_cast<int>(syscall(flags == 0 ? SYS_renameat : SYS_renameat2, directory_fd, path,
-                                  new_directory_fd, new_path, flags));
+  return CallWithRestart([=] {
+    return static_cast<int>(syscall(flags == 0 ? SYS_renameat : SYS_renameat2, directory_fd, path,
+                                    new_directory_fd, new_path, flags));
+  });
 }
 
 int InterposeRenameAt(int directory_fd, const char* path, int new_directory_fd,
@@ -43,7 +46,8 @@ int InterposeRename(const char* path, const char* new_path) {
 int InterposeMakeDirectoryAt(int directory_fd, const char* path, mode_t mode) {
   if (path != nullptr)
     CallShim([=](Shim& shim) { shim.InterceptMakeDirectory(directory_fd, path); });
-  return static_cast<int>(syscall(SYS_mkdirat, directory_fd, path, mode));
+  return CallWithRestart(
+      [=] { return static_cast<int>(syscall(SYS_mkdirat, directory_fd, path, mode)); });
 }
 
 int InterposeMakeDirectory(const char* path, mode_t mode) {
@@ -51,7 +55,7 @@ int InterposeMakeDirectory(const char* path, mode_t mode) {
 }
 
 ssize_t InterposeReadLink(const char* path, char* buffer, size_t size) {
-  const ssize_t result = syscall(SYS_readlink, path, buffer, size);
+  const ssize_t result = CallWithRestart([=] { return syscall(SYS_readlink, path, buffer, size); });
   // jemalloc reads this link before it can allocate.
   if (result >= 0 && !std::string_view(path).ends_with("malloc.conf")) {
     InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);

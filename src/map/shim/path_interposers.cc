@@ -11,6 +11,7 @@
 #include "base/file_delegation.h"
 #include "base/next_definition.h"
 #include "base/unique_fd.h"
+#include "map/shim/call_restart.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -78,6 +79,12 @@ int CallWithPath(int directory_fd, const char* path, int flags, Function functio
   } else if (fd->IsValid()) {
     result = function(fd->Get(), "", flags | AT_EMPTY_PATH);
   }
+  if (result != 0 && errno == ENOENT) {
+    CallShim([&](Shim& shim) {
+      const UniqueFd stub = shim.CreateInputStub(directory_fd, path);
+      if (stub.IsValid()) result = function(stub.Get(), "", flags | AT_EMPTY_PATH);
+    });
+  }
   return ReportLookup(result, directory_fd, path, flags);
 }
 
@@ -97,12 +104,15 @@ int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigne
 }
 
 int InterposeAccess(const char* path, int mode) {
-  return ReportLookup(syscall(SYS_access, path, mode), AT_FDCWD, path, /*flags=*/0);
+  return ReportLookup(CallWithRestart([=] { return syscall(SYS_access, path, mode); }), AT_FDCWD,
+                      path, /*flags=*/0);
 }
 
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
   const auto next_faccessat = GetNextDefinition<InterposeAccessAt>("faccessat");
-  return ReportLookup(next_faccessat(directory_fd, path, mode, flags), directory_fd, path, flags);
+  return ReportLookup(
+      CallWithRestart([=] { return next_faccessat(directory_fd, path, mode, flags); }),
+      directory_fd, path, flags);
 }
 
 // glibc's own would call a stat that cannot be interposed.

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -10,15 +11,18 @@
 #include <filesystem>
 
 #include "base/init_process.h"
+#include "base/procfs.h"
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
 #include "map/control_protocol.h"
+#include "map/executable_file.h"
 #include "map/formats/encoder_files.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/executed_program.h"
 #include "map/shim/held_parent.h"
 #include "map/shim/index_id.h"
+#include "map/shim/inherited_files.h"
 #include "map/shim/inherited_heap.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/merged_file_guard.h"
@@ -65,6 +69,11 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   });
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (!has_input_argument_ || clone_pid_ != 0) return;
+  // CheckSandbox would refuse a Go program for its flockfork-trace.
+  if (IsGoProgram("/proc/self/exe") &&
+      FindField(ReadTextFile("/proc/self/status").value_or(""), "TracerPid") != "0") {
+    return;
+  }
   LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
@@ -106,7 +115,9 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd.ok()) ReportFailureAndExit(fd.status());
   if (!fd->IsValid()) {
     if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
-    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, (flags & O_ACCMODE) != O_RDONLY));
+    if (clone_pid_ == 0 && has_input_argument_ && (flags & O_ACCMODE) != O_RDONLY)
+      RecordWrittenPath(directory_fd, path);
+    CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
   }
@@ -121,8 +132,8 @@ void Shim::InterceptRead(int fd) {
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
 }
 
-void Shim::InterceptExecute(const char* file, bool searches_path, char* const* arguments,
-                            char* const* environment) {
+std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches_path,
+                                                 char* const* arguments, char* const* environment) {
   const PrivateHeapScope private_heap;
   // bubblewrap makes the call inside the finished sandbox.
   if (has_input_argument_ && clone_pid_ == 0 &&
@@ -130,13 +141,21 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
     ExitIfFailed(CheckShimIsInherited());
   }
   ExecutedProgram program = DescribeExecutedProgram(file, searches_path, arguments, environment);
-  if (program.path.empty() || is_forking_) return;
-  const auto names_substitute = [this](const std::string& argument) {
+  if (is_forking_) return std::nullopt;
+  if (program.path.empty()) {
+    for (const std::string& path : ListExecutableCandidates(file, searches_path)) {
+      ExitIfFailed(LogFileAccess(FileAccess::kFailedLookup, AT_FDCWD, path.c_str()));
+    }
+    return std::nullopt;
+  }
+  const auto names_partial_input = [this](const std::string& argument) {
     const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, argument.c_str());
-    return input_index.has_value() ? config_.inputs[*input_index].is_substitute
-                                   : ContainsSubstitute(config_, argument);
+    return input_index.has_value() ? config_.inputs[*input_index].is_partial
+                                   : ContainsPartialInput(config_, argument);
   };
-  if (std::ranges::any_of(program.unobserved_arguments, names_substitute)) {
+  const bool has_partial_input =
+      std::ranges::any_of(program.unobserved_arguments, names_partial_input);
+  if (has_partial_input) {
     if (clone_pid_ != 0) ReportFailureAndExit(MakeMissingShimError(program.path));
     map_protocol::Request request{.operation = map_protocol::Operation::kAnnounceExecution};
     request.SetText(program.path);
@@ -145,21 +164,47 @@ void Shim::InterceptExecute(const char* file, bool searches_path, char* const* a
     std::erase_if(program.unobserved_arguments,
                   [](const std::string& argument) { return !absl::StrContains(argument, ' '); });
   }
-  if (clone_pid_ == 0)
-    ExitIfFailed(LogFileAccess(FileAccess::kRead, AT_FDCWD, program.path.c_str()));
+  ExitIfFailed(LogApplicationFile(FileAccess::kRead, program.path.c_str()));
   ExitIfFailed(LogArgumentFiles(program));
+  const bool has_log = clone_pid_ != 0 || GetResidentLogPath() != nullptr;
+  if (!program.lacks_shim || !(has_log || has_partial_input)) return std::nullopt;
+  return CreateTracerCall(program, config_.socket_path, arguments, environment);
 }
 
 void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
   if (access == FileAccess::kFailedLookup && FindInput(directory_fd, path).has_value()) return;
   if (access != FileAccess::kLinkResolution) {
-    ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, access == FileAccess::kChange));
+    CheckPath(directory_fd, path, access == FileAccess::kChange);
   }
   if (!is_forking_) ExitIfFailed(LogFileAccess(access, directory_fd, path));
 }
 
 void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {
-  ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, /*is_change=*/true));
+  CheckPath(directory_fd, path, /*is_change=*/true);
+  if (IsInTask()) ExitIfFailed(LogFileAccess(FileAccess::kChange, directory_fd, path));
+}
+
+void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
+  ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, is_change));
+  if (!is_change || clone_pid_ != 0 || is_forking_ ||
+      !absl::StrContains(path, kSubstituteNamePrefix))
+    return;
+  const GuestMutexLock lock(&mutex_);
+  ExitIfFailed(CheckDerivedName(directory_fd, path, policy_.log_file_patterns));
+}
+
+UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {
+  const std::optional<uint32_t> input_index =
+      IsInTask() ? FindInput(directory_fd, path) : std::nullopt;
+  if (!input_index.has_value()) return {};
+  const int64_t size_bytes = config_.inputs[*input_index].size_bytes;
+  UniqueFd fd(memfd_create("flockfork-input", MFD_CLOEXEC));
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
+                      std::cmp_greater(size_bytes, limit.rlim_cur) ||
+                      ftruncate(fd.Get(), size_bytes) != 0) {
+    fd.Reset();
+  }
+  return fd;
 }
 
 void Shim::InterceptCreateSegment() const {
@@ -179,14 +224,26 @@ bool Shim::IsPlaceholder(int fd) {
 std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) const {
   struct stat status {};
   const bool exists = fstatat(directory_fd, path, &status, 0) == 0;
+  // Paths take precedence, since mates on two file systems can have one inode number.
   for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
     const ShimInput& input = config_.inputs[input_index];
-    if (path == input.argument) return input_index;
+    if (path == input.argument && clone_pid_ == 0 && exists && status.st_ino != input.inode) {
+      // After a change of directory, the argument can name another file.
+      const PrivateHeapScope private_heap;
+      if (std::filesystem::path(GetAbsolutePath(directory_fd, path)).lexically_normal() !=
+          input.absolute_path)
+        continue;
+    }
     // A clone's host may lack the file, or have a copy of its own.
-    const bool is_same_file =
-        path == input.absolute_path ||
-        (exists && status.st_ino == input.inode && status.st_size == input.size_bytes &&
-         status.st_mtim.tv_sec == input.modify_time_seconds);
+    if (path == input.argument || ((path == input.absolute_path || path == input.canonical_path) &&
+                                   !input.is_matched_by_spelling))
+      return input_index;
+  }
+  for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
+    const ShimInput& input = config_.inputs[input_index];
+    const bool is_same_file = exists && status.st_ino == input.inode &&
+                              status.st_size == input.size_bytes &&
+                              status.st_mtim.tv_sec == input.modify_time_seconds;
     if (is_same_file && !input.is_matched_by_spelling) return input_index;
   }
   return std::nullopt;

@@ -9,6 +9,7 @@
 #include "map/control_protocol.h"
 #include "map/resident/file_log_format.h"
 #include "map/shim/descriptors.h"
+#include "map/shim/executed_program.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/shim_thread.h"
 #include "map/shim/worker_channel.h"
@@ -33,13 +34,20 @@ class Shim {
   // Returns whether `fd` stands for an input whose first read is the fork point.
   bool IsPlaceholder(int fd);
 
-  // Called before a program is executed, with the parameters of DescribeExecutedProgram.
-  void InterceptExecute(const char* file, bool searches_path, char* const* arguments,
-                        char* const* environment);
+  // Called before a program is executed, with the parameters of DescribeExecutedProgram. Returns
+  // the call to make instead, if any.
+  std::optional<TracerCall> InterceptExecute(const char* file, bool searches_path,
+                                             char* const* arguments, char* const* environment);
 
   // Called before an access other than an open.
   void InterceptAccess(FileAccess access, int directory_fd, const char* path);
   void InterceptMakeDirectory(int directory_fd, const char* path);
+
+  // For stat(2) on a host that lacks the input `path`: returns a sparse file of its size. The
+  // result is invalid for any other path, and outside a task.
+  UniqueFd CreateInputStub(int directory_fd, const char* path) const;
+
+  bool IsInTask() const { return clone_pid_ != 0 && !is_forking_; }
 
   // Called before a System V shared memory segment is created.
   void InterceptCreateSegment() const;
@@ -67,6 +75,7 @@ class Shim {
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status PrepareTaskProcess(ff_cluster* cluster) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CheckPath(int directory_fd, const char* path, bool is_change);
   void ExitIfFailed(const absl::Status& status);
   [[noreturn]] void ReportFailureAndExit(const absl::Status& error);
 

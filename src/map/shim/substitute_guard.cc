@@ -6,8 +6,11 @@
 #include <algorithm>
 
 #include "map/shim/descriptors.h"
+#include "map/shim/executed_program.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/shim/private_heap.h"
 #include "map/substitute_errors.h"
+#include "map/worker/task_file_log.h"
 
 namespace flockfork {
 namespace {
@@ -37,10 +40,38 @@ absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const 
   return MakeDerivedPathError(absolute_path);
 }
 
+absl::Status CheckDerivedName(int directory_fd, const char* path,
+                              std::span<const std::string> log_patterns) {
+  // The script of a resident parent runs once for all samples.
+  if (GetResidentLogPath() != nullptr) return absl::OkStatus();
+  const PrivateHeapScope private_heap;
+  const std::filesystem::path absolute_path = GetAbsolutePath(directory_fd, path);
+  std::error_code error;
+  const std::string directory = weakly_canonical(absolute_path.parent_path(), error) / "";
+  const std::string working_directory = std::filesystem::current_path(error) / "";
+  const auto contains_path = [&](const std::string& root) {
+    return directory.starts_with(root + "/");
+  };
+  const auto matches_name = [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), absolute_path.filename().c_str(), /*flags=*/0) == 0;
+  };
+  const bool is_temporary = !directory.starts_with(working_directory) &&
+                            std::ranges::any_of(ListTemporaryDirectories(), contains_path);
+  if (is_temporary || std::ranges::any_of(log_patterns, matches_name)) return absl::OkStatus();
+  return MakeDerivedPathError(absolute_path);
+}
+
 bool ContainsSubstitute(const ShimConfig& config, std::string_view argument) {
   return std::ranges::any_of(config.inputs, [argument](const ShimInput& input) {
     return input.is_substitute && argument.find(input.absolute_path) != std::string_view::npos;
   });
+}
+
+bool ContainsPartialInput(const ShimConfig& config, const std::string& argument) {
+  return ContainsSubstitute(config, argument) ||
+         std::ranges::any_of(config.inputs, [&](const ShimInput& input) {
+           return input.is_partial && SplitIntoPaths(argument).contains(input.argument);
+         });
 }
 
 }  // namespace flockfork

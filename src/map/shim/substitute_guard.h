@@ -1,6 +1,7 @@
 // An empty file of the installation can substitute for the input's path. Only the shim turns it
 // into the reads, and a path that a program derives from it is not that of a plain run.
 #pragma once
+#include <span>
 
 #include "base/status.h"
 #include "map/shim_config.h"
@@ -12,6 +13,12 @@ namespace flockfork {
 absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const char* path,
                               bool is_change);
 
+// Call it for each path that a process outside the tasks changes. Fails if `path` has the name of a
+// substitute, which is the same for every sample, unless it is temporary or matches `log_patterns`.
+absl::Status CheckDerivedName(int directory_fd, const char* path,
+                              std::span<const std::string> log_patterns);
+
 bool ContainsSubstitute(const ShimConfig& config, std::string_view argument);
+bool ContainsPartialInput(const ShimConfig& config, const std::string& argument);
 
 }  // namespace flockfork

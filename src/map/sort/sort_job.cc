@@ -43,7 +43,9 @@ absl::Status SortJob::StartOutput() {
   return index_.StartIndex(encoding_.FormatSortRequest(SortStep::kIndex), header_);
 }
 
-absl::Status SortJob::WriteSortedOutput() {
+absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
+  const bool uses_spool = is_nondeterministic && output_.IsStream();
+  if (uses_spool) FF_RETURN_IF_ERROR(output_.StartSpool());
   state_.ReadValue([this](const JobProgress& progress) {
     for (const TaskRecord& task : progress.tasks) clone_ids_.push_back(task.run.clone_id);
   });
@@ -71,6 +73,7 @@ absl::Status SortJob::WriteSortedOutput() {
   FF_RETURN_IF_ERROR(queue_.CloseTasks());
   ReceivedTask end_of_tasks;
   FF_RETURN_IF_ERROR(queue_.ReceiveTask(end_of_tasks).status());
+  if (uses_spool) FF_RETURN_IF_ERROR(output_.FlushSpool());
   return index_.FinishIndex();
 }
 
@@ -188,7 +191,7 @@ absl::Status SortJob::ReplaceRuns(size_t task_index, const ReceivedTask& task) {
   FF_RETURN_IF_ERROR(encoding_.WriteTaskOutput(discard_header, output));
   // A read that has moved across the bound of a written range would be lost or duplicated.
   if (written_range_count_ > 0 && summary.checksum != summaries_[task_index].checksum) {
-    if (output_.IsStream()) {
+    if (!output_.CanTruncate()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "a host was lost while the sorted output was being written to a stream, and the program "
           "aligned %s differently when it ran again; make --output a regular file",

@@ -31,8 +31,8 @@ class SortJob {
   absl::Status AddTaskOutput(std::string_view output);
 
   // Writes the header, the records and the index, and closes the queue. Call it after the last
-  // AddTaskOutput.
-  absl::Status WriteSortedOutput();
+  // AddTaskOutput. If `is_nondeterministic`, a stream receives nothing until all ranges are merged.
+  absl::Status WriteSortedOutput(bool is_nondeterministic);
 
   IndexFile& GetIndex() { return index_; }
 

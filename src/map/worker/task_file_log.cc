@@ -11,6 +11,7 @@
 
 #include "map/file_checksum.h"
 #include "map/shim/guest_mutex.h"
+#include "map/substitute_errors.h"
 
 namespace flockfork {
 namespace {
@@ -82,7 +83,43 @@ bool IsPrivateToTask(const FileLogEntry& entry, const std::string& path, int64_t
            IsTemporaryFileOfTask(path, start_time_ns)));
 }
 
+std::string NormalizePath(const std::filesystem::path& path) {
+  const std::filesystem::path normal_path = path.lexically_normal();
+  return normal_path.has_filename() ? normal_path : normal_path.parent_path();
+}
+
+// Returns whether every host has entries of its own in the directory `path`, or only this task has
+// the directory.
+bool IsLocalDirectory(const FileLogEntry& entry, const std::string& path, int64_t start_time_ns) {
+  std::error_code error;
+  const std::string real_path = NormalizePath(std::filesystem::weakly_canonical(path, error));
+  struct stat status {};
+  stat(path.c_str(), &status);
+  return status.st_dev != entry.device || IsHostFile(real_path) || real_path == "/" ||
+         real_path == "/dev" ||
+         (real_path.starts_with("/dev/") && !real_path.starts_with("/dev/shm/")) ||
+         std::ranges::count(ListTemporaryDirectories(), real_path) > 0 ||
+         IsTemporaryFileOfTask(path, start_time_ns);
+}
+
+OpenedFile DescribeDirectory(const std::string& path, int64_t worker_start_time_ns) {
+  DirectoryListing listing{.worker_start_time_ns = worker_start_time_ns};
+  std::tie(listing.inode, listing.birth_time_ns) = ReadFileIdentity(path);
+  for (const auto& [hash, entry] : HashDirectoryEntries(path)) {
+    std::error_code error;
+    const bool is_new =
+        entry.is_directory(error) && ReadFileIdentity(entry.path()).second >= worker_start_time_ns;
+    (is_new ? listing.new_hashes : listing.hashes).push_back(hash);
+  }
+  return {.path = path, .is_listed = true, .listing = std::move(listing)};
+}
+
 }  // namespace
+
+int64_t GetWorkerStartNanoseconds() {
+  static const int64_t time_ns = ReadFileClockNanoseconds();
+  return time_ns;
+}
 
 std::vector<std::string> ListTemporaryDirectories() {
   std::error_code error;
@@ -99,22 +136,38 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
                                                             std::vector<Removal>& removals) {
   std::map<std::tuple<std::string, uint64_t, int64_t>, FileLogEntry> reads;
   std::set<std::string> missing_paths;
-  std::set<std::string> changed_paths;
+  // A program may test the path of its output, and Python tests the directories of its modules.
+  std::set<std::string> optional_paths;
+  std::map<std::string, FileLogEntry> listings;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& path) {
     if (entry.access == FileAccess::kDeferredRemoval) {
       removals.push_back({entry.version.inode, path});
+    } else if (entry.access == FileAccess::kListing) {
+      listings.try_emplace(path, entry);
+    } else if (entry.access == FileAccess::kFailedLookup) {
+      missing_paths.insert(path);
     } else if (entry.access != FileAccess::kRead) {
-      (entry.access == FileAccess::kChange ? changed_paths : missing_paths).insert(path);
+      optional_paths.insert(NormalizePath(path));
     } else if (!IsHostFile(path)) {
       reads.try_emplace({path, entry.version.inode, entry.version.change_time_ns}, entry);
     }
   }));
   std::vector<OpenedFile> files;
   for (const std::string& path : missing_paths) {
-    // A program may test the path of its output, and Python looks for the source of a warning.
-    if (!changed_paths.contains(path) && !path.ends_with(".py") && !IsHostFile(path) &&
-        access(path.c_str(), F_OK) != 0) {
+    const std::string prefix = NormalizePath(path) + "/";
+    const auto descendant = optional_paths.lower_bound(prefix);
+    if (descendant != optional_paths.end() && descendant->starts_with(prefix)) continue;
+    // Python looks for the source of a warning.
+    if (!optional_paths.contains(NormalizePath(path)) && !path.ends_with(".py") &&
+        !IsHostFile(path) && access(path.c_str(), F_OK) != 0) {
       files.push_back({path});
+    }
+  }
+  for (const auto& [path, entry] : listings) {
+    // A recursive deletion lists the directory too.
+    if (std::ranges::count(removals, NormalizePath(path), &Removal::path) == 0 &&
+        !IsLocalDirectory(entry, path, start_time_ns)) {
+      files.push_back(DescribeDirectory(path, GetWorkerStartNanoseconds()));
     }
   }
   for (const auto& [key, entry] : reads) {
@@ -122,6 +175,7 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
     const std::string path = source_path.value_or(std::get<0>(key));
     const FileVersion version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
     if (!source_path.has_value()) {
+      if (IsSubstituteFile(path)) return MakeMissingShimError("a program that a task starts");
       if (IsPrivateToTask(entry, path, start_time_ns)) continue;
       // The task has hidden an old file from itself, or has created the file that it had missed.
       if (entry.version == FileVersion() && version != FileVersion() &&

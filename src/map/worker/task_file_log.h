@@ -8,9 +8,12 @@ namespace flockfork {
 // Returns the directories in which a task can create temporary files.
 std::vector<std::string> ListTemporaryDirectories();
 
-// Returns the files of this host that the task has read or missed, and appends to `removals`. Reads
-// each version of a file once in the life of the worker. `start_time_ns` precedes the task's start.
-// Thread-safe.
+// Returns the time of the first call, by ReadFileClockNanoseconds.
+int64_t GetWorkerStartNanoseconds();
+
+// Returns the files of this host that the task has read, listed or missed, and appends to
+// `removals`. Reads each version of a file once in the life of the worker. `start_time_ns` precedes
+// the task's start. Thread-safe.
 absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t start_time_ns,
                                                             std::vector<Removal>& removals);
 

@@ -55,7 +55,7 @@ class TaskExecution {
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
   absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request,
-                            FileMode file_mode) {
+                            FileMode file_mode, bool collects_temporary_files) {
     texts_ = std::move(texts);
     encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess(file_mode));
@@ -72,9 +72,12 @@ class TaskExecution {
                         EvaluateTaskFileLog(file_log_.Get(), start_time_ns_, removals_));
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
-    FF_ASSIGN_OR_RETURN(
-        std::vector<TaskFile> files,
-        file_system_.ReadFiles(task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes()));
+    size_t remaining_bytes = task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes();
+    FF_ASSIGN_OR_RETURN(std::vector<TaskFile> files, file_system_.ReadFiles(remaining_bytes));
+    std::vector<TaskFile> temporary_files;
+    if (collects_temporary_files) {
+      FF_ASSIGN_OR_RETURN(temporary_files, file_system_.ReadTemporaryFiles(remaining_bytes));
+    }
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(files));
     const std::string_view output =
@@ -84,7 +87,9 @@ class TaskExecution {
                                .usage = usage_,
                                .opened_files = std::move(opened_files),
                                .has_no_match = has_no_match_,
-                               .log_file_paths = file_system_.GetLogFilePaths()});
+                               .log_file_paths = file_system_.GetLogFilePaths(),
+                               .temporary_files = std::move(temporary_files),
+                               .has_second_pass = CountPasses(0) > 1});
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
@@ -229,12 +234,15 @@ class TaskExecution {
     return is_redundant ? absl::CancelledError() : absl::OkStatus();
   }
 
+  int64_t CountPasses(size_t input_index) const {
+    return std::ranges::count_if(pipes_, [input_index](const auto& entry) {
+      return entry.first == input_index && entry.second.HasReachedLastRecord();
+    });
+  }
+
   absl::Status CheckInputsWereRead() const {
     for (size_t input_index = 0; input_index < texts_.size(); ++input_index) {
-      const bool was_read = std::ranges::any_of(pipes_, [input_index](const auto& entry) {
-        return entry.first == input_index && entry.second.HasReachedLastRecord();
-      });
-      if (was_read || texts_[input_index].empty()) continue;
+      if (CountPasses(input_index) > 0 || texts_[input_index].empty()) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
           "the program exited before it had read all records of input %d, so its output is "
           "incomplete",
@@ -273,6 +281,7 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
   std::string_view payload(input.get(), task.size);
   const FileMode file_mode =
       TakeCollectionRequest(payload) ? FileMode::kCollect : FileMode::kForbid;
+  const bool collects_temporary_files = TakeCollectionRequest(payload, kTemporaryCollectionRequest);
   const std::string encoding_request(TakeEncodingRequest(payload));
   const SortStep sort_step = GetSortStep(encoding_request);
   if (sort_step != SortStep::kNone) FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, encoding_request));
@@ -282,7 +291,7 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));
   input.reset();
   return TaskExecution(cluster, task.id, encoder, record_memory)
-      .CompleteTask(std::move(texts), encoding_request, file_mode);
+      .CompleteTask(std::move(texts), encoding_request, file_mode, collects_temporary_files);
 }
 
 }  // namespace

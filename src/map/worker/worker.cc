@@ -15,6 +15,7 @@
 #include "map/shim/shim_thread.h"
 #include "map/worker/program_threads.h"
 #include "map/worker/slot_policy.h"
+#include "map/worker/task_file_log.h"
 #include "map/worker/task_runner.h"
 
 namespace flockfork {
@@ -120,6 +121,7 @@ class Worker {
 }  // namespace
 
 void RunWorker(ff_cluster* cluster) {
+  GetWorkerStartNanoseconds();
   SuspendProgram();
   Worker(cluster).MonitorLoad();
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A task that lists a directory after the fork point sees its own host's entries, so index shards that this host lacks are skipped with status 0.
+# Defect: a task that tests for a file with lstat, as Python's glob does for a name without a wildcard, skips it with status 0 if its host lacks it.
 # Expected: the output of a plain run on the submitting host, or a failure. The control shares the directory.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
@@ -16,7 +16,7 @@ if [ "${CONTROL:-0}" != 1 ]; then
 fi
 script='import glob, sys
 reads = open(sys.argv[1]).read().split()[1::4]
-shards = [open(path).read() for path in glob.glob("index/*.fa")]
+shards = [open(path).read() for path in glob.glob("index/shard0.fa")]
 for bases in reads: print(any(bases[:20] in shard for shard in shards))'
 timeout 240 flockfork map --host host0 --clones 1 --input a_1.fq --output out.txt -- python3 -c "$script" '{}'
 map_status=$?

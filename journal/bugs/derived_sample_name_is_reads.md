@@ -1,0 +1,12 @@
+# Every sample was named `reads`
+
+Found by a developer (a model), as the remainder of an earlier fix.
+
+**Symptom.** `$(basename $1 | cut -d_ -f1).report` overwrote the report of an earlier sample.
+
+**Cause.** The substitute's name, cut at `_`, is one that a user could choose.
+
+**Fix.** The substitute is now `flockforkreads_N.fastq`. That word is refused in merged files, in read group fields, and
+in paths that a process outside the tasks changes, except for logs and temporary files. Cost: `@PG` lines change.
+
+**Test.** New cases of `test_derived_path_is_refused`. Seen to fail on the old code.

@@ -1,0 +1,13 @@
+# Signals made a task's calls fail with EINTR
+
+Found by the review of the documents of 0.4.0.
+
+**Symptom.** `open` failed under an interval timer.
+
+**Cause.** The kernel waits interruptibly until the daemon has received a seccomp notification.
+
+**Fix.** The shim repeats the calls that it interposes, except the open of a FIFO, and blocks signals during the others,
+such as `mkstemp`. Calls that bypass glibc remain; no seccomp flag covers that first wait.
+
+**Test.** `test_signals_do_not_interrupt_checked_calls`. Seen to fail on the old code. The remainder is
+`file_guard_interrupts_raw_open`.

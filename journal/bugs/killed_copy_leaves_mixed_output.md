@@ -1,0 +1,16 @@
+# A kill interrupted the replacement of an output
+
+Found by a developer (a model), as the remainder of an earlier fix.
+
+**Symptom.** A linked output was half overwritten, or an old BAM had lost its index.
+
+**Cause.** The replacement takes several system calls.
+
+**Fix.** A child in its own session makes them. Indexes are renamed aside, and return if the output's rename fails.
+
+No fix is possible for a kill of that child or a power loss: keeping hard links or another user's ownership means
+keeping the inode, and Linux has no portable atomic replacement of an inode's contents. The complete output then stays
+under the printed name.
+
+**Test.** `test_copy_into_linked_output_finishes_after_a_kill`. Seen to fail on the old code. The remainder is
+`killed_copy_leaves_mixed_output`.

@@ -1,0 +1,17 @@
+# Jobs left temporary files
+
+Found by the review of the documents of 0.4.0.
+
+**Symptom.** `.flockfork-map-*` and the socket's directory stayed after SIGKILL, and a task's temporary files after its
+run had failed or was ended.
+
+**Cause.** The process that would delete them was dead.
+
+**Fix.** A detached process deletes the command's files when its socket closes. `O_TMPFILE` covers neither NFS nor
+directories. The daemon deletes the temporary entries of a further process that fails, with its creator's credentials.
+
+Still open: what the program creates before its fork point. A failed job kills it, and nothing tells these files from
+ones that should stay.
+
+**Test.** `test_killed_job_leaves_no_files`, `test_unsuccessful_run_leaves_no_temporary_files`. Seen to fail on the old
+code. The remainder is `failed_job_leaves_files_of_parent`.

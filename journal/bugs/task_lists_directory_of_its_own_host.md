@@ -1,0 +1,26 @@
+# Tasks used their own host's directories, programs and libraries
+
+Found by a developer (a model), as the remainder of an earlier fix. Scripts: `task_lists_directory_of_its_own_host`, and
+`task_misses_directory_that_it_tests` of area `pipelines`.
+
+**Symptom.** A task skipped the index shards that its host lacked, with status 0.
+
+**Cause.** Only opens of regular files were logged.
+
+**Fix.** The shim also logs `opendir`, `fdopendir`, `glob`, `scandir`, `nftw`, executions and loaded libraries. The
+worker sends a CRC-32 of each name, and the parent's host compares both ways. Entries that are newer than the worker are
+exempt, since the job writes there. On a shared directory the margin is 60 s.
+
+Python lists its search path for each late import. A rule by the sequence of calls would also exempt `pathlib`, so the
+shim asks the interpreter which module is calling. `dlopen` needs an assembly jump, because its search path depends on
+the return address.
+
+The operating system's directories are exempt, or hosts with different patch levels would fail each job that runs
+`sort`. Cost: a job is refused if a listed directory differs in an entry that the program ignores, and each clone reads
+late libraries once more.
+
+Still open: `lstat` and most tests for directories. `rm -f` and `realpath` make the same calls for paths that need not
+exist, so counting them refuses valid jobs.
+
+**Test.** `test_directories_and_programs_of_tasks_must_equal_the_parents`. Seen to fail on the old code. The remainder
+is `task_misses_file_that_it_tests_with_lstat`.

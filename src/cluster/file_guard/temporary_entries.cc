@@ -1,0 +1,52 @@
+#include "cluster/file_guard/temporary_entries.h"
+
+#include <fcntl.h>
+
+#include "cluster/file_guard/temporary_names.h"
+#include "process/file_credentials.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxDirectoryCount = 8;
+constexpr int kMaxDepth = 16;
+
+// Follows no symbolic link, which the daemon would resolve outside the guest's root directory.
+void RemoveTree(int directory_fd, const std::string& name, int depth) {
+  if (unlinkat(directory_fd, name.c_str(), /*flags=*/0) == 0 || errno != EISDIR) return;
+  const UniqueFd fd(
+      openat(directory_fd, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!fd.IsValid() || depth == kMaxDepth) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/thread-self/fd/" + std::to_string(fd.Get()),
+                                                 error);
+       entry != end(entry); entry.increment(error)) {
+    RemoveTree(fd.Get(), entry->path().filename(), depth + 1);
+  }
+  unlinkat(directory_fd, name.c_str(), AT_REMOVEDIR);
+}
+
+}  // namespace
+
+int TemporaryEntries::AddEntry(pid_t tid, const std::filesystem::path& path) {
+  if (!directories_.contains(path.parent_path())) {
+    if (directories_.size() == kMaxDirectoryCount) return -1;
+    absl::StatusOr<GuestDirectory> handle = OpenGuestDirectory(tid, path.parent_path());
+    if (!handle.ok()) return -1;
+    directories_[path.parent_path()].handle = *std::move(handle);
+  }
+  Directory& directory = directories_[path.parent_path()];
+  if (directory.names.size() < TemporaryNames::kMaxNameCount)
+    directory.names.insert(path.filename());
+  return directory.handle.fd.Get();
+}
+
+void TemporaryEntries::RemoveEntries() const {
+  for (const auto& [path, directory] : directories_) {
+    const ScopedFileCredentials guest_credentials(directory.handle.credentials);
+    for (const std::string& name : directory.names)
+      RemoveTree(directory.handle.fd.Get(), name, /*depth=*/0);
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace flockfork {
+
+// Returns whether the calling thread runs Python's search for modules or packages. In a thread of
+// Python, it waits for the global interpreter lock.
+bool IsCalledByPythonImport();
+
+}  // namespace flockfork

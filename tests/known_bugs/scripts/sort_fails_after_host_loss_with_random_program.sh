@@ -1,0 +1,25 @@
+#!/bin/bash
+# Defect: map --sort into a FIFO fails if a host is lost during the merge, and a program without a profile aligns at random.
+# Expected: a fault of another host only delays a job.
+. "$(dirname "$0")/../setup.sh" --hosts 3
+seq -f $'>read%g\nACGT' 40000 >reads.fa
+cat >align.py <<'PYTHON'
+import os, sys
+names = open(sys.argv[1]).read().split()[::2]
+print("@SQ\tSN:ref\tLN:100000")
+for name in names:
+    position = 1 + int.from_bytes(os.urandom(2), "little")
+    print(name[1:], 0, "ref", position, 60, "4M", "*", 0, 0, "ACGT", "*", "XR:Z:" + os.urandom(400).hex(), sep="\t")
+PYTHON
+mkfifo out.bam
+timeout 240 flockfork map --clones 2 --allow-split-dependence --input reads.fa --sort --output out.bam -- python3 align.py {} 2>map.log &
+map_pid=$!
+timeout 240 sh -c 'exec <out.bam
+  head -c 100000
+  [ "${CONTROL:-0}" = 1 ] || flockfork local fault host2 kill >/dev/null
+  cat' >actual.bam
+wait $map_pid
+check_equal "status of map" 0 $?
+grep '^flockfork' map.log | tail -n 1
+check_equal "primary record count" 40000 "$(samtools view -F 0x900 actual.bam 2>/dev/null | wc -l)"
+exit "$exit_status"

@@ -1,0 +1,54 @@
+"""What remains of a `flockfork map` job that fails or is killed."""
+
+import os
+import signal
+import sys
+
+import pytest
+from local_pool import wait_until
+from map_jobs import MapJob, generate_reads
+
+READS = (generate_reads()[0][:2],)
+
+
+def test_killed_job_leaves_no_files(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sh", "-c", "touch started; sleep 600; cat {}"], READS)
+    process = shared_pool.start_command(
+        *job.format_arguments("--collect-directory=parts"),
+        cwd=tmp_path,
+        env=shared_pool.environment | {"TMPDIR": str(tmp_path)},
+    )
+    wait_until((tmp_path / "started").exists)
+    process.kill()
+    process.communicate(timeout=120)
+    expected_names = {"parts", "reads1", "started"}
+    wait_until(lambda: {*os.listdir(tmp_path), *os.listdir(tmp_path / "parts")} == expected_names)
+
+
+def test_copy_into_linked_output_finishes_after_a_kill(shared_pool, tmp_path):
+    expected_content = b"a" * (64 << 20) + b"\n"
+    script = "import sys; open(sys.argv[1]).read(); print('a' * (64 << 20))"
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
+    job.output_path.write_text("earlier")
+    os.link(job.output_path, tmp_path / "link")
+    index_path = tmp_path / "output.tbi"
+    index_path.touch()
+    process = shared_pool.start_command(*job.format_arguments(), cwd=tmp_path)
+    while index_path.exists():
+        assert process.poll() is None or not index_path.exists(), process.communicate()
+    process.send_signal(signal.SIGKILL)
+    process.communicate(timeout=120)
+    assert (tmp_path / "link").read_bytes().startswith(expected_content)
+    assert not list(tmp_path.glob("flockfork-map-*"))
+
+
+@pytest.mark.parametrize("exit_status", [0, 1])
+def test_outcome_of_wrapper_decides_fork_and_merged_files(
+    shared_pool, tmp_path, index_directory, exit_status
+):
+    script = f"kraken2 --db {index_directory}/kraken --report taxa $0; exit {exit_status}"
+    result = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS).run_map(shared_pool, check=False)
+    assert result.returncode == exit_status, result.stderr
+    assert (tmp_path / "taxa").exists() == (exit_status == 0)
+    fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == exit_status
