@@ -15,6 +15,7 @@
 #include "checkpoint/files/file_writers.h"
 #include "checkpoint/refusal.h"
 #include "process/file_credentials.h"
+#include "process/file_identity.h"
 #include "process/limits.h"
 #include "process/mounts.h"
 
@@ -137,6 +138,11 @@ struct MountInspector {
   // Adds what only the files show. Fails if the mount has moved since `guest` was read.
   absl::Status InspectMount(proto::Mount& mount) {
     const std::filesystem::path path = mount.mount_point();
+    if (HidesAttributes(root_fd) && !OpenAsDaemonOrGuest(root_fd, ".", credentials).ok()) {
+      return MakeRefusal(
+          "the root directory is a FUSE mount that only its user namespace can search; with "
+          "rootless Apptainer, omit --writable-tmpfs, and replace --compat with --containall");
+    }
     FF_ASSIGN_OR_RETURN(const UniqueFd directory,
                         OpenAsDaemonOrGuest(root_fd, path.parent_path(), credentials));
     FF_ASSIGN_OR_RETURN(const UniqueFd source,
