@@ -18,3 +18,6 @@ run on it.
 
 **Unchanged.** A job gives up on an unreachable resident parent after 8 s. The guarantee names a fault of the parent's
 host as a cause of failure, and nothing tells a stopped daemon from a lost host, whose parent never returns.
+
+`test_loss_of_submitting_host_fails_job` relied on the 15 s. A job cannot tell a daemon that never returns from a slow
+restart, so that test now sets a queue timeout of 15 s.

@@ -536,7 +536,7 @@ def test_signal_ends_job_whose_standard_error_blocks(shared_pool, tmp_path):
 def test_loss_of_submitting_host_fails_job(create_pool, tmp_path, action):
     pool = create_pool(CLONE_COUNT + 1)
     job = MapJob(tmp_path, ["cat", "{}"], READS)
-    process = job.start_gated_map(pool, "--stream-input")
+    process = job.start_gated_map(pool, "--stream-input", "--queue-timeout-seconds=15")
     job.wait_for_clones_at_gate(process)
     pool.inject_fault("host0", action)
     exit_status, stderr = finish_process(process)
