@@ -28,6 +28,11 @@ constexpr Duration kMaxReadInterval = 1s;
 // A kill request waits this long for the processes to end. A host that is cut off ends them later.
 constexpr Duration kExitTimeout = 5s;
 
+bool IsServingNestedFork(const proto::MemberRecord& member) {
+  return member.state() != proto::MemberRecord::RUNNING && member.has_usage() &&
+         !member.has_exited();
+}
+
 // Returns an empty name if the attempt never had a host, or the record omits it.
 std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {
   uint32_t attempt_number = 1;
@@ -115,6 +120,12 @@ absl::Status AdminSession::RunOperation() {
       return KillFork().status();
     case Request::REMOVE_FORK: {
       FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
+      if (std::ranges::any_of(state.members, IsServingNestedFork)) {
+        return absl::FailedPreconditionError(
+            absl::StrFormat("the clones of fork %s have ended, but a fork that one of them made "
+                            "still needs its pages; wait for that fork, or kill it",
+                            request_.fork_id()));
+      }
       return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
     }
     case Request::DRAIN_HOST:

@@ -84,6 +84,9 @@ CloneMonitor::Observation& CloneMonitor::GetObservation(const ForkState& state, 
   observation = {.attempt = attempt,
                  .is_inherited = !has_checked_clones_ && state.record.epoch() > 1 &&
                                  state.members[clone_id].has_host()};
+  // Its host has recorded the exit, and sets has_exited once no nested fork needs the clone's
+  // pages.
+  observation.is_released = IsFinal(state.members[clone_id]) && state.members[clone_id].has_usage();
   const auto call = earlier_calls_.find(state.members[clone_id].host().name());
   if (call != earlier_calls_.end()) observation.unanswered_since = call->second;
   return observation;

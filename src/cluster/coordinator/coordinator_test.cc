@@ -159,6 +159,14 @@ TEST_F(CloneMonitorTest, KillDuringTheReleaseIsSentAtOnceAndLeavesTheExitToTheHo
   EXPECT_FALSE(GetMember(1).has_exited());
 }
 
+TEST_F(CloneMonitorTest, ExitedCloneOfAKilledForkKeepsServingItsNestedFork) {
+  io_.ChangeRecord().set_is_killed(true);
+  io_.ChangeMember(1).set_state(proto::MemberRecord::SUCCEEDED);
+  io_.ChangeMember(1).mutable_usage();
+  AdvanceTime(5s);
+  EXPECT_FALSE(GetMember(1).has_exited());
+}
+
 TEST_F(CloneMonitorTest, KilledCloneIsNeverReleased) {
   io_.ChangeRecord().set_is_killed(true);
   AdvanceTime(0s);
