@@ -1,7 +1,8 @@
-"""What remains of a `flockfork map` job that fails or is killed."""
+"""How `flockfork map` delivers its files, and what remains of a job that fails or is killed."""
 
 import os
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -52,3 +53,18 @@ def test_outcome_of_wrapper_decides_fork_and_merged_files(
     assert (tmp_path / "taxa").exists() == (exit_status == 0)
     fork_id = shared_pool.read_json("forks")[-1]["fork_id"]
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == exit_status
+
+
+@pytest.mark.parametrize("order", ["12", "21"])
+def test_merged_fifos_can_be_read_in_lockstep(shared_pool, tmp_path, index_directory, order):
+    bases = "N" * (2 << 20)  # Exceeds the capacity of a pipe.
+    records = [f"@read\n{bases}\n+\n{bases}\n"]
+    command = f"kraken2 --db {index_directory}/kraken --paired --unclassified-out mate#".split()
+    job = MapJob(tmp_path, [*command, "{1}", "{2}"], (records, records))
+    paths = [tmp_path / f"mate_{number}" for number in order]
+    for path in paths:
+        os.mkfifo(path)
+    process = shared_pool.start_command(*job.format_arguments(), cwd=tmp_path)
+    text = subprocess.check_output(["paste", *paths], text=True, timeout=90)
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0 and text.count(bases) == 4, stderr

@@ -95,6 +95,12 @@ open('run.log', 'w')"""
     assert (tmp_path / "run.log.stale").read_text() == "earlier"
 
 
+def test_star_in_a_container_can_create_its_output_directory(shared_pool, tmp_path, star_command):
+    command = ["bwrap", "--dev-bind", "/", "/", *star_command, "--outFileNamePrefix", "new/"]
+    MapJob(tmp_path, command, READS).run_map(shared_pool)
+    assert (tmp_path / "new/Log.final.out").read_text()
+
+
 @pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"', "sh"]])
 def test_merged_star_files_replace_earlier_ones(shared_pool, tmp_path, star_command, wrapper):
     job = MapJob(tmp_path, wrapper + star_command, READS)

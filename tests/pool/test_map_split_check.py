@@ -508,3 +508,11 @@ def test_late_read_limit_is_refused(shared_pool, tmp_path, command, expected_tex
     (tmp_path / "limit.awk").write_text("NR <= 20000")
     job = MapJob(tmp_path, command.split(), generate_short_records(100_000))
     assert_refusal(shared_pool, job, expected_text)
+
+
+def test_adapter_detection_of_fastp_is_refused(shared_pool, tmp_path):
+    shutil.copy("/bin/cat", tmp_path / "fastp")
+    job = MapJob(tmp_path, ["./fastp", "{}"], generate_short_records(100_000))
+    assert_refusal(shared_pool, job, "--adapter_sequence")
+    job.command.append("-A")
+    job.run_map(shared_pool)

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
+#include <future>
+
 #include "map/file_checksum.h"
 #include "map/mergers/alignment_mergers.h"
 #include "map/mergers/junction_merger.h"
@@ -88,6 +90,7 @@ std::string MergedFiles::RestoreHeader(const proto::ProgramDescription& program)
 absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
   if (log_merger_ != nullptr) FF_RETURN_IF_ERROR(log_merger_->AddContent(output.log_tail).status());
   std::map<size_t, std::string> paths_by_index;
+  std::map<size_t, absl::StatusOr<std::string>> parts_by_index;
   for (const TaskFile& task_file : output.files) {
     if (options_.collects_files && !HasMerger(task_file)) continue;
     FF_ASSIGN_OR_RETURN(const size_t index, FindFileIndex(task_file.path));
@@ -98,9 +101,11 @@ absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
     }
     FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(task_file));
     File& file = files_[index];
-    if (file.task_count++ == 0) FF_RETURN_IF_ERROR(OpenOutput(file));
-    FF_RETURN_IF_ERROR(WriteResult(file, file.merger->AddContent(std::move(content))));
+    if (file.task_count++ == 0) FF_RETURN_IF_ERROR(ClaimDestination(file));
+    const auto& part = parts_by_index[index] = file.merger->AddContent(std::move(content));
+    if (!part.ok()) return WriteResult(file, part);
   }
+  FF_RETURN_IF_ERROR(WriteTaskParts(parts_by_index));
   ++task_count_;
   // kraken2 exits with status 0 after it has failed to open a file.
   for (const File& file : files_) {
@@ -163,7 +168,25 @@ absl::StatusOr<size_t> MergedFiles::FindFileIndex(const fs::path& task_path) con
       "or keep each task's files with --collect-directory"));
 }
 
-absl::Status MergedFiles::OpenOutput(File& file) {
+// One reader can open several FIFOs in any order and read them in lockstep, so each has a thread.
+absl::Status MergedFiles::WriteTaskParts(
+    const std::map<size_t, absl::StatusOr<std::string>>& parts_by_index) {
+  std::vector<std::future<absl::Status>> writes;
+  for (const auto& entry : parts_by_index) {
+    const File& file = files_[entry.first];
+    std::error_code error;
+    const auto policy =
+        is_fifo(file.destination, error) ? std::launch::async : std::launch::deferred;
+    writes.push_back(std::async(policy, [this, &file, &entry]() -> absl::Status {
+      if (file.task_count == 1) FF_RETURN_IF_ERROR(OpenOutput(file));
+      return WriteResult(file, entry.second);
+    }));
+  }
+  for (std::future<absl::Status>& write : writes) FF_RETURN_IF_ERROR(write.get());
+  return absl::OkStatus();
+}
+
+absl::Status MergedFiles::ClaimDestination(File& file) {
   constexpr char kAdvice[] = "; select other paths for the merged files with --file-prefix";
   const fs::path& path = file.destination;
   if (options_.has_read_groups && file.has_alignments) {
@@ -184,6 +207,11 @@ absl::Status MergedFiles::OpenOutput(File& file) {
     if (!lock.ok()) return {lock.status().code(), absl::StrCat(lock.status().message(), kAdvice)};
     file.lock = *std::move(lock);
   }
+  return absl::OkStatus();
+}
+
+absl::Status MergedFiles::OpenOutput(const File& file) {
+  const fs::path& path = file.destination;
   // Without mutex_, since opening a FIFO can block.
   FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::CreateUnchecked(path));
   const absl::MutexLock lock(&mutex_);

@@ -61,7 +61,9 @@ class MergedFiles {
   };
 
   absl::StatusOr<size_t> FindFileIndex(const std::filesystem::path& task_path) const;
-  absl::Status OpenOutput(File& file);
+  absl::Status ClaimDestination(File& file);
+  absl::Status OpenOutput(const File& file);
+  absl::Status WriteTaskParts(const std::map<size_t, absl::StatusOr<std::string>>& parts_by_index);
   absl::Status WriteResult(const File& file, const absl::StatusOr<std::string>& result);
 
   MergeOptions options_;
