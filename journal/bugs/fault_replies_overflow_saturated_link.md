@@ -20,6 +20,7 @@ Two further reported cases did not stall before the fix. With 66 simulated hosts
 sent under 1.1 images. A server with ten times the link rate and 16 TCP connections sent 1.04 images.
 
 **Remaining.** The last row: the rate never falls below 4 Mbit/s. The clones finish, but most datagrams are dropped
-(`slow_links_overflow_queues`).
+(`test_slow_links_overflow_queues`). Letting this rule lower that minimum to 0.5 Mbit/s changed nothing (21 and 111 images), and was undone.
+Such a queue holds less than the smallest frame, and the server kept removing members and changing its fan-out.
 
 **Test.** `OverloadTest.FaultRepliesAloneLowerTheRateOnASaturatedLink`. Its scenario is the first row.

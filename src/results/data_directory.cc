@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <thread>
 
@@ -26,6 +27,8 @@ constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
 constexpr char kTemporaryName[] = "temporary";
 constexpr char kQuarantineName[] = "quarantine";
+// For the directory, the log and the result of a clone that has been admitted.
+constexpr uint64_t kMinFreeInodeCount = 8;
 constexpr Duration kLockTimeout = 10s;
 constexpr size_t kMaxDamageReports = 1024;
 // For partly filled blocks, extents and directory entries.
@@ -153,6 +156,13 @@ absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
   std::error_code error;
   const uint64_t free_bytes = fs::space(path_, error).available;
   if (error) return absl::ErrnoToStatus(error.value(), "cannot read " + path_.string());
+  // Btrfs has no limit on inodes, and reports 0 for both counts.
+  if (struct statvfs usage{}; statvfs(path_.c_str(), &usage) == 0 && usage.f_files > 0 &&
+                              usage.f_favail < kMinFreeInodeCount) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "No space left on device: the disk of %s has %d free inodes; remove old forks",
+        path_.string(), usage.f_favail));
+  }
   if (free_bytes >= needed_bytes && free_bytes - needed_bytes >= min_free_bytes_) {
     return absl::OkStatus();
   }

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import struct
+import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -118,6 +119,17 @@ def test_pool_short_of_disk_refuses_forks_and_keeps_results(create_pool, tmp_pat
     pool.inject_fault("host0,host1", "free-disk")
     pool.run_command("remove", fork_id)
     run_fork(pool, 1, 1)
+
+
+def test_host_without_free_inodes_gets_no_clone(create_pool):
+    pool = create_pool(2, disk_mib=64)
+    pid, directory = pool.get_daemon_pid("host1"), pool.get_data_directory("host1")
+    usage = os.statvfs(f"/proc/{pid}/root{directory}")
+    options = f"remount,nr_inodes={usage.f_files - usage.f_ffree + 1}"
+    command = ["nsenter", "--mount", f"--target={pid}", "mount", "-o", options, directory]
+    subprocess.run(command, check=True)
+    fork = ScriptedFork(pool, 1)
+    assert fork.status < 0 and "free inodes" in fork.text
 
 
 def test_result_leaves_min_free_disk_mib_free(create_pool):
