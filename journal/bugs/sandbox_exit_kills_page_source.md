@@ -24,7 +24,7 @@
 
 The end of the parent's cgroup killed the snapshot in the same way. The hold now also applies if that cgroup does not
 contain the daemon, which is the case in every deployment. Moving the snapshot to another cgroup was rejected: a guest
-controls its code, and would escape its allocation. `test_clone_fetches_pages_after_its_parents_cgroup_has_ended` failed on the old code.
+controls its code, and would escape its allocation. `test_clone_fetches_pages_after_the_cgroup_has_ended` failed on the old code.
 
 The two limits above cannot be removed. The scheduler needs the process to end, and the pages need memory. Beyond them this is the loss
 of the only source, and the clones are reported as failed.

@@ -57,7 +57,8 @@ absl::Status CheckFreeDiskSpace(const DaemonConfig& config) {
 
 std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
   const std::string certificate_remedy =
-      "Issue this host's files again with `flockfork certificates`, from the pool's authority.";
+      "Issue this host's files again with `flockfork certificates`, from the pool's authority. "
+      "If ca.crt itself expires, issue all hosts' files into a new --output-directory.";
   std::vector<Diagnosis> diagnoses = {
       {"address", CheckAddressIsLocal(config.address),
        "Set `address` to one of those that `ip address` lists."},

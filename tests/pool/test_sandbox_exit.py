@@ -1,4 +1,4 @@
-"""The end of a parent's PID namespace or cgroup kills its snapshot, whose pages clones still need."""
+"""The end of a parent's PID namespace or cgroup kills its snapshot, whose pages clones need."""
 
 import contextlib
 import ctypes
@@ -93,7 +93,7 @@ def child_cgroup():
     cgroup.rmdir()
 
 
-def test_clone_fetches_pages_after_its_parents_cgroup_has_ended(child_cgroup, create_pool, tmp_path):
+def test_clone_fetches_pages_after_the_cgroup_has_ended(child_cgroup, create_pool, tmp_path):
     pool = create_pool(2, settings={"standby": False, "source_timeout_seconds": 30})
     (tmp_path / "data").write_bytes(bytes(32 << 20))
     launcher = ["sh", "-c", f'echo $$ >{child_cgroup}/cgroup.procs && exec "$@"', "sh"]
