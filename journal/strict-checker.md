@@ -61,6 +61,7 @@ No promise allows the following. They are limits of what the record shows.
 | A host counts as possibly full if `max_clone_count` other forks ran, or one where memory is limited | No record shows reservations |
 | Most restarts may reuse pages | No record names spares or former standbys |
 | The test suite has a tolerance of 2 s, and accelerates the disk audit | Other tests load the machine, and the audit can take 7 minutes |
+| An episode whose load average exceeds the number of CPUs has that tolerance too | At a load average of 130 to 200 on 32 cores, three calls of `ff_fork` with short timeouts were 0.5 to 1.14 s late. The bound of 0.5 s has not been run on an idle machine |
 | `--external-faults` excuses every error | Faults on separate machines can be recorded instead; docs/guarantees.md has the format |
 
 ## New faults

@@ -206,6 +206,8 @@ class History(EventList):
         self.settings: Event = self.find_event("settings") or {}
         # The time that the machine may add to a bound of the system, by scheduling a thread late.
         self.slack_seconds: float = self.settings.get("slack_seconds", DEFAULT_SLACK_SECONDS)
+        if self.find_event("overload"):
+            self.slack_seconds = max(self.slack_seconds, DEFAULT_SLACK_SECONDS)
         self.faults = FaultLog(self.find_events("fault"), self.find_events("store_stall"))
         commands = [event for event in self.events if "fork" not in event]
         self.command_events = group_events(commands, "fork_id")

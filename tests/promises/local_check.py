@@ -125,6 +125,8 @@ class LocalCheck:
                 end_time = time.monotonic() + options.episode_seconds
                 apply_schedule(client, schedule.faults)
                 time.sleep(max(0, end_time - time.monotonic()))
+                if (load_average := os.getloadavg()[0]) > len(os.sched_getaffinity(0)):
+                    client.record_event("overload", load_average=load_average)
             if self._wait_for_recovery(client):
                 self._audit_pool(client)
         finally:

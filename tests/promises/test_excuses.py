@@ -310,7 +310,7 @@ def describe_restarts(*intervals):
     "interface, unexcused",
     [
         ("map", describe_restarts((10, 11), (20, 21))),
-        ("map", describe_restarts((10, 24))),
+        ("map", describe_restarts((10, 90))),
         ("map", describe_restarts((1, 2))),
         ("resident", describe_restarts((10, 11))),
         ("map", [describe_fault("store0")]),

@@ -46,7 +46,14 @@ absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context,
   *source.mutable_host() = context.this_host;
   const std::string host_name = arguments.task_host_name;
   if (source.queue_id() != 0 && host_name != context.this_host.name()) {
-    FF_ASSIGN_OR_RETURN(*source.mutable_host(), context.hosts.FindLiveHost(host_name, deadline));
+    // A healthy host is briefly down after its lease has expired, as when etcd's leader stalls.
+    constexpr Duration kRetryInterval = 50ms;
+    absl::StatusOr<proto::HostReference> host = context.hosts.FindLiveHost(host_name, deadline);
+    while (absl::IsUnavailable(host.status()) && Clock::now() + kRetryInterval < deadline) {
+      std::this_thread::sleep_for(kRetryInterval);
+      host = context.hosts.FindLiveHost(host_name, deadline);
+    }
+    FF_ASSIGN_OR_RETURN(*source.mutable_host(), std::move(host));
   }
   return source;
 }

@@ -20,6 +20,8 @@ constexpr uint64_t kRetentionFactor = 4;
 constexpr Duration kRecoveryTimeout = 15s;
 constexpr Duration kRecoveryInterval = 200ms;
 
+bool IsQueueLoss(int64_t result) { return result == -ECONNRESET || result == -ECONNREFUSED; }
+
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
   if (result == -EAGAIN) return absl::ResourceExhaustedError(ff_get_last_error());
@@ -51,14 +53,19 @@ absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() {
   ff_task_queue_address address{};
   ff_cluster* cluster = nullptr;
   const int result = ff_open_task_queue(&options_, &address, &cluster);
-  is_daemon_down_ = result == -ECONNREFUSED || result == -ECONNRESET || result == -ETIMEDOUT;
+  is_daemon_down_ = IsQueueLoss(result) || result == -ETIMEDOUT;
   FF_RETURN_IF_ERROR(CheckResult(result));
   Handle handle(cluster, ff_close_cluster);
   const int64_t min_free_disk_bytes = ff_get_min_free_disk_bytes(cluster);
   FF_RETURN_IF_ERROR(CheckResult(min_free_disk_bytes));
   SetMinFreeDiskBytes(min_free_disk_bytes);
   FF_ASSIGN_OR_RETURN(const std::string fork_id, fork_program_(address));
-  FF_RETURN_IF_ERROR(CheckResult(ff_attach_fork(cluster, fork_id.c_str())));
+  int attach_result = 0;
+  while ((attach_result = ff_attach_fork(cluster, fork_id.c_str())) == -ETIMEDOUT) {
+    FF_RETURN_IF_ERROR(state_.ReadValue(&State::error));  // The call waits for etcd.
+  }
+  // The next call on a lost queue starts the recovery.
+  if (!IsQueueLoss(attach_result)) FF_RETURN_IF_ERROR(CheckResult(attach_result));
   return handle;
 }
 
@@ -103,7 +110,7 @@ absl::Status JobQueue::ResubmitTasks(const Handle& handle) {
 }
 
 absl::Status JobQueue::CheckResultOrRecover(const Handle& handle, int64_t result) {
-  if (result != -ECONNRESET && result != -ECONNREFUSED) return CheckResult(result);
+  if (!IsQueueLoss(result)) return CheckResult(result);
   state_.UpdateValue([&handle](State& state) {
     if (state.handle == handle) state.handle.reset();
   });

@@ -26,7 +26,7 @@ from promises.rules.excuses import (
 
 Item = TypeVar("Item")
 
-MAX_DAEMON_DOWNTIME_SECONDS = 15.0
+MIN_DAEMON_WAIT_SECONDS = 15.0
 
 
 def find_overlaps(
@@ -191,12 +191,13 @@ def _may_fail_job(history: History, job: Job, faults: list[Event], end_time: flo
     fault_time = max((fault["start_time"] for fault in faults), default=end_time)
     if not _has_forked(history, job, fault_time) or job.request["interface"] == "python imap":
         return bool(faults)
+    wait_seconds = max(job.request["queue_timeout_seconds"] or math.inf, MIN_DAEMON_WAIT_SECONDS)
     restarts = [
         fault
         for fault in faults
         if fault["host"] == job.hosts[0]
         and fault["action"] in DAEMON_RESTART_KINDS
-        and fault["end_time"] - fault["start_time"] < MAX_DAEMON_DOWNTIME_SECONDS
+        and fault["end_time"] - fault["start_time"] < wait_seconds
     ]
     if restarts or job.hosts[0] == job.hosts[-1]:  # A new fork needs the parent.
         return restarts != faults
