@@ -40,6 +40,7 @@ that way, because they are not rules over a history.
 | An attempt fails after a fault of its host, the parent's host or etcd | guarantees.md, "An attempt fails only by...". A standby does not cover a slow or lossy link, since the host is not lost |
 | A standby does not save the clones of a standalone queue | tasks.md: "They fail if its host is lost" |
 | A dismissed clone is ended after 2 s. This one is new: the excuse of T8 had covered it | tasks.md: it "has 2 s to exit". `test_dismissed_clone_gets_2_s_to_exit` |
+| An attempt's `mremap` fails it at the instant of a collapse. This one is new too: it occurred once in about 400 episodes, and without a fault | paging.md, "Address-space changes". `test_race_with_a_collapse_excuses_only_an_attempt_that_moved_memory` |
 | An elastic fork's restart waits until the queue ends; its lost hosts, task crashes and orderly restarts cost no attempt | tasks.md, "Elastic forks" and "Failures"; guarantees.md |
 | A job fails after any fault of its own host other than a restart of the daemon | guarantees.md: "or by a fault of etcd, its own host or its parent's" |
 | `imap`, and a job that has not forked, fail with their daemon | guarantees.md: "A job that has forked survives..., except for `imap`" |

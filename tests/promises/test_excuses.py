@@ -194,6 +194,12 @@ def test_dismissed_clone_gets_2_s_to_exit():
     assert_boundary("check_failure_has_cause", events, *claims)
 
 
+def test_race_with_a_collapse_excuses_only_an_attempt_that_moved_memory():
+    reason = "a thread remapped address 0x200000 at the instant at which it became a huge page"
+    events = describe_fork(describe_member(1, describe_attempt("a") | {"failure_reason": reason}))
+    assert_boundary("check_failure_has_cause", events, [describe_event("remap_call", 1)], [])
+
+
 def describe_outcome(error_number, duration_seconds):
     return describe_event("fork", result=-error_number, time=30 + duration_seconds, call_time=30)
 

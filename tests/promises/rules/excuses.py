@@ -113,10 +113,16 @@ def may_be_killed(fork: Fork, attempt: Attempt) -> bool:
     return bool(kill_time <= attempt.end_time)
 
 
+def _has_raced_with_collapse(fork: Fork, attempt: Attempt) -> bool:
+    """docs/paging.md lets a move fail the attempt if its destination just becomes a huge page."""
+    call = fork.find_event("remap_call", member=attempt.clone_id, attempt=attempt.number)
+    return bool(call) and "at the instant at which it became a huge page" in attempt.failure_reason
+
+
 def has_external_cause(fork: Fork, attempt: Attempt) -> bool:
     """Whether a kill or a fault that began before the end of `attempt` may have ended it."""
     has_fault = list_attempt_faults(fork, attempt) or may_lack_pages(fork, attempt)
-    return bool(has_fault) or may_be_killed(fork, attempt)
+    return any((has_fault, may_be_killed(fork, attempt), _has_raced_with_collapse(fork, attempt)))
 
 
 def may_lose_outcome(history: History, host: str, start_time: float, end_time: float) -> bool:

@@ -216,9 +216,9 @@ def check_job_survives(history: History) -> Iterator[object]:
             continue
         start_time, end_time = job.outcome["call_time"], job.outcome["time"]
         faults = history.faults.list_faults(start_time, end_time, job.hosts)
-        is_refused = not _has_forked(history, job, end_time) and is_refused_by_drain(
-            history, job.outcome, job.error, job.hosts
-        )
+        # A resident parent accepts jobs during a drain.
+        is_new = not job.request["parent_name"] and not _has_forked(history, job, end_time)
+        is_refused = is_new and is_refused_by_drain(history, job.outcome, job.error, job.hosts)
         if not is_refused and not _may_fail_job(history, job, faults, end_time):
             yield job.error, job.request, faults
 

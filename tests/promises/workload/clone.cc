@@ -110,7 +110,10 @@ void RunClone(const ForkPlan& plan, ProcessState& state, const Member& member,
   if (plan.stdout_is_result) PrintResult(attempt, recorder);
   exit_if_planned("start");
   member.ObserveMember(member.GetId());
-  if (attempt.remaps_image) state.image.MoveMapping();
+  if (attempt.remaps_image) {
+    recorder.RecordEvent("remap_call");
+    state.image.MoveMapping();
+  }
   if (attempt.edits_image) state.image.EditRandomRanges(recorder);
   if (attempt.scans_in_child) ScanAndWriteInChild(state.image, member);
   if (attempt.scans_in_orphan) StartScanningOrphan(state.image, recorder);

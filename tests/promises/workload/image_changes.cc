@@ -98,8 +98,10 @@ void Image::ApplyChange(const ChangePlan& change, const Recorder& recorder) {
     ExpectZeros(range);
     WriteRandomBytes("store", {range.offset, range.size / 2});
   } else if (change.route == "exchange") {
+    recorder.RecordEvent("remap_call");
     ExchangeHalves({range.offset, page_count / 2 * 2 * kPageSize});
   } else if (change.route == "move") {
+    recorder.RecordEvent("remap_call");
     MoveMapping();
   } else if (change.route == "pageout") {
     AdviseMemory(memory, MADV_PAGEOUT);
