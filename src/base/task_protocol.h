@@ -20,8 +20,6 @@ inline constexpr uint32_t kAwaitConfirmationFlag = 1U << 30;
 // Likewise. If the janitor ends the queue's last fork, calls return -ECONNRESET instead of
 // -EHOSTDOWN, so that the owner forks again.
 inline constexpr uint32_t kResetIfAbandonedFlag = 1U << 29;
-// Likewise. FF_TASK_QUEUE_KEEP_IDLE_CLONES for only the clones that have had a task.
-inline constexpr uint32_t kKeepUsedClonesFlag = 1U << 28;
 
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which

@@ -319,9 +319,7 @@ TimePoint TaskQueue::UpdateWorkers() {
   for (const WorkerId worker_id : scheduler_.SelectSurplusWorkers(now)) {
     // The stream of a lost attempt lingers, and must not make its successor look redundant.
     if (HasSeveralStreams(workers_.at(worker_id).hello)) continue;
-    const uint32_t clone_id = workers_.at(worker_id).hello.clone_id;
-    if (kept_clone_ids_.contains(clone_id)) continue;
-    dismissed_clone_ids_.insert(clone_id);
+    dismissed_clone_ids_.insert(workers_.at(worker_id).hello.clone_id);
     DismissWorker(worker_id, /*has_succeeded=*/true);
   }
   return next_time;
@@ -351,9 +349,6 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
 }
 
 void TaskQueue::StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) {
-  if ((flags_ & task_protocol::kKeepUsedClonesFlag) != 0) {
-    kept_clone_ids_.insert(workers_.at(worker_id).hello.clone_id);
-  }
   workers_.at(worker_id).stream.SendFrame(
       {.type = FrameType::kTask, .task_id = task_id, .value = is_exclusive ? 1 : 0},
       inputs_.at(task_id));

@@ -114,7 +114,6 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
-  std::set<uint32_t> kept_clone_ids_ ABSL_GUARDED_BY(mutex_);
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
   bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = (flags_ &
                                                        task_protocol::kAwaitConfirmationFlag) != 0;

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import sys
 import time
 
 import test_map_sort
@@ -125,3 +126,20 @@ def test_sort_outlasts_many_recoveries_in_a_row(shared_pool, tmp_path):
     os.close(fd)
     assert "lost sorted runs 9 times in a row" in test_map_sort.wait_for_exit(process)
     test_map_sort.assert_equals_samtools(job, ["*"])
+
+
+UNREAD_IMAGE_SCRIPT = """
+import flockfork, mmap
+with open("index") as file:
+    index = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+flockfork.map(abs, [1], clone_count=1, queue_timeout=30)
+"""
+
+
+def test_job_does_not_wait_for_down_hosts_that_are_too_small(create_pool, tmp_path):
+    pool = create_pool(2, settings={"memory_limit_mib": 160})
+    pool.inject_fault("host1", "kill")
+    (tmp_path / "index").write_bytes(b"x" * (200 << 20))
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
+    command = ["run", "--", sys.executable, "-c", UNREAD_IMAGE_SCRIPT]
+    assert "can hold the image" in pool.run_command(*command, cwd=tmp_path, check=False).stderr
