@@ -15,3 +15,7 @@ ones that should stay.
 
 **Test.** `test_killed_job_leaves_no_files`, `test_unsuccessful_run_leaves_no_temporary_files`. Seen to fail on the old
 code. The remainder is `failed_job_leaves_files_of_parent`.
+
+The first version deleted whole directories, which could take another program's files from a `/tmp/USER` that the task had
+created. Now only the paths that the task has written are deleted:
+`test_failed_run_keeps_a_foreign_file_in_its_temporary_directory`.

@@ -126,3 +126,17 @@ signal.setitimer(signal.ITIMER_REAL, 0)"""
     job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],))
     result = job.run_map(shared_pool, "--max-attempts=1", *options, check=False)
     assert result.returncode == 0, result.stderr
+
+
+def test_failed_run_keeps_a_foreign_file_in_its_temporary_directory(shared_pool, tmp_path):
+    statement = """import time
+os.mkdir('temporary/user', 0o700); open('temporary/user/own', 'w')
+while not os.path.exists('temporary/user/foreign'): time.sleep(0.02)
+os._exit(3)"""
+    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:1],), clone_count=1)
+    process = shared_pool.start_command(*job.format_arguments("--max-attempts=1"), cwd=tmp_path)
+    directory = tmp_path / "temporary/user"
+    wait_until((directory / "own").exists, timeout_seconds=120)
+    (directory / "foreign").touch()
+    process.communicate(timeout=120)
+    assert [path.name for path in directory.iterdir()] == ["foreign"]

@@ -342,8 +342,8 @@ def test_job_without_input_leaves_the_hosts_to_its_producer(create_pool, tmp_pat
         wait_until((tmp_path / "started").exists)
         # The second run starts after the sorted job has had the time to fork.
         for _ in range(2):
-            arguments = ("--clones=1", "--input=stored_reads", "--fork-timeout-ms=60000")
-            result = pool.run_command("map", *arguments, "--output=-", "--", "cat", "{}", cwd=tmp_path)
+            arguments = ("map", "--clones=1", "--input=stored_reads", "--fork-timeout-ms=60000")
+            result = pool.run_command(*arguments, "--output=-", "--", "cat", "{}", cwd=tmp_path)
         assert len(pool.read_json("forks")) == 2
         stream.write(result.stdout)
     wait_for_exit(process)

@@ -182,7 +182,8 @@ def check_job_with_local_indexes(pool, job, expected_error):
 def test_directories_and_programs_of_tasks_must_equal_the_parents(
     shared_pool, tmp_path, statement, change, expected_error
 ):
-    job = MapJob(tmp_path, create_job(tmp_path, statement, "import ctypes").command, (READS[0][:2],))
+    command = create_job(tmp_path, statement, "import ctypes").command
+    job = MapJob(tmp_path, command, (READS[0][:2],))
     for directory in create_local_indexes(tmp_path):
         (directory / "data").touch()
         shutil.copy("/bin/true", directory / "program")
@@ -284,7 +285,8 @@ def test_file_with_the_relative_path_of_the_input_is_not_replaced(shared_pool, t
 
 def test_task_can_stat_an_input_that_its_host_lacks(shared_pool, tmp_path):
     statement = "os.chdir('/proc'); assert os.path.getsize(sys.argv[1]) == size_bytes"
-    create_job(tmp_path, statement, "size_bytes = os.path.getsize(sys.argv[1])").run_map(shared_pool)
+    setup = "size_bytes = os.path.getsize(sys.argv[1])"
+    create_job(tmp_path, statement, setup).run_map(shared_pool)
 
 
 def test_hisat2_reads_gzip_input_with_fork_in(shared_pool, tmp_path, index_directory):

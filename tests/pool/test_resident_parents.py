@@ -278,6 +278,13 @@ def test_arguments_of_a_launcher_without_the_shim_do_not_count(client):
     assert read_output(client.start_job()) == EXPECTED_OUTPUT
 
 
+def test_open_output_that_the_program_has_created_is_ignored(client):
+    script = "open('part', 'w').close(); part = open('part', 'r+')" + SCRIPT
+    client.start_ready_parent(command=[sys.executable, "-c", script, "{}"])
+    (client.directory / "part").unlink()
+    assert read_output(client.start_job("--collect-directory=parts")) == EXPECTED_OUTPUT
+
+
 def test_replacement_by_the_program_itself_is_ignored(client):
     script = 'cat index >next; mv next index; exec "$@"'
     client.start_ready_parent(command=["sh", "-c", script, "sh", *PROGRAM])

@@ -220,6 +220,9 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
     FF_RETURN_IF_ERROR(delegate_.ReportTemporaryEntry(
         operation->path, temporary_entries_->AddEntry(tid, operation->path), listener_.Get()));
   }
+  if (operation.ok() && operation->WritesToPath() && policy_.IsTemporaryPath(operation->path)) {
+    temporary_entries_->AddWrittenPath(operation->path);
+  }
   const bool creates_output =
       decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
   if (operation.ok() && (creates_output || decision == FileDecision::kAllow) &&

@@ -34,17 +34,15 @@ bool IsNonOutputPath(const std::string& path) {
                              [&](const char* pattern) { return MatchesPattern(pattern, path); });
 }
 
-bool WritesToPath(const FileOperation& operation) {
-  if (operation.kind == Kind::kOpen) {
-    return (operation.flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY &&
-           (operation.flags & O_TMPFILE) != O_TMPFILE;
-  }
-  return operation.kind == Kind::kCreateDirectory || operation.kind == Kind::kRename ||
-         operation.kind == Kind::kLink || operation.kind == Kind::kTruncate ||
-         operation.kind == Kind::kCreateSymbolicLink;
-}
-
 }  // namespace
+
+bool FileOperation::WritesToPath() const {
+  if (kind == Kind::kOpen) {
+    return (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY && (flags & O_TMPFILE) != O_TMPFILE;
+  }
+  return kind == Kind::kCreateDirectory || kind == Kind::kRename || kind == Kind::kLink ||
+         kind == Kind::kTruncate || kind == Kind::kCreateSymbolicLink;
+}
 
 // cp and mv also create their destination exclusively, but for writing only.
 bool FileOperation::MayCreateTemporaryEntry() const {
@@ -89,7 +87,7 @@ absl::StatusOr<FileOutputPolicy> FileOutputPolicy::Parse(absl::string_view encod
 FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   const bool is_open = operation.kind == Kind::kOpen;
   const std::filesystem::path& path = operation.path;
-  if (!WritesToPath(operation)) return FileDecision::kAllow;
+  if (!operation.WritesToPath()) return FileDecision::kAllow;
   const FileDecision kernel_decision =
       MovesHostEntry(operation) ? FileDecision::kFailAsCrossDevice : FileDecision::kAllow;
   if (IsTemporaryPath(path)) return kernel_decision;

@@ -22,6 +22,7 @@ struct FileOperation {
 
   // Returns whether the call has the flags or the mode of one by mkstemp or mkdtemp.
   bool MayCreateTemporaryEntry() const;
+  bool WritesToPath() const;
 
   Kind kind = Kind::kOpen;
   std::filesystem::path path;         // Canonical. For kRename and kLink, the new path.

@@ -16,7 +16,11 @@ class TemporaryEntries {
   // parent directory, which this object owns, or -1.
   int AddEntry(pid_t tid, const std::filesystem::path& path);
 
-  // Deletes them recursively, with the credentials of their creator.
+  // Call it for each path in or below those entries that the processes write.
+  void AddWrittenPath(const std::filesystem::path& path);
+
+  // Deletes the written paths, with the credentials of their creator. Another program can have
+  // files in a directory such as /tmp/USER, which only has the mode of a temporary one.
   void RemoveEntries() const;
 
  private:
@@ -25,7 +29,10 @@ class TemporaryEntries {
     std::set<std::string> names;
   };
 
+  void RemoveTree(int directory_fd, const std::filesystem::path& path, int depth) const;
+
   std::map<std::filesystem::path, Directory> directories_;
+  std::set<size_t> written_path_hashes_;
 };
 
 }  // namespace flockfork

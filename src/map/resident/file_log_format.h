@@ -34,6 +34,7 @@ enum class FileAccess : uint32_t {
   kFailedLookup,   // stat(2) or access(2) has not found the path.
   kListing,        // The process lists the directory, which can be missing.
   kImportListing,  // Python does so to find a module.
+  kDetachment,     // The file is open for writing at the fork point, so tasks get copies.
 };
 
 struct FileLogEntry {

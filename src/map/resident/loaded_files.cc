@@ -64,6 +64,7 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
   const uint64_t parent_mount_id = ReadMountId(GetProcPath(parent_pid, "root"));
   // In reverse, so that `later_changes` follow each entry, and the first read of a path counts.
   OwnChanges later_changes;
+  OwnChanges detached_files;
   std::map<std::string, std::pair<FileVersion, bool>> first_reads;
   for (; !entries.empty(); entries.pop_back()) {
     const auto& [entry, text] = entries.back();
@@ -73,6 +74,11 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
     const bool is_reachable = !is_in_container || entry.root_mount_id == parent_mount_id;
     if (entry.access == FileAccess::kChange) {
       later_changes.AddChange(entry, path);
+      // The program has created this output, and so has loaded nothing from it.
+      if (entry.version == FileVersion() && detached_files.AffectsPath(path))
+        first_reads.erase(path);
+    } else if (entry.access == FileAccess::kDetachment) {
+      detached_files.AddChange(entry, path);
     } else if (entry.access == FileAccess::kRead) {
       first_reads[path] = {entry.version, !is_reachable || later_changes.AffectsFile(entry, path)};
     } else if (is_reachable) {

@@ -9,6 +9,7 @@
 #include "base/file_delegation.h"
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/shim/merged_file_guard.h"
 #include "map/shim/private_heap.h"
 
@@ -67,6 +68,7 @@ absl::Status DetachOutputFile(int fd) {
   FF_RETURN_IF_ERROR(AddContext(content.status(),
                                 "a file is open for writing at the fork point, and "
                                 "--collect-directory would need a copy for each task"));
+  FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kDetachment, AT_FDCWD, path.c_str()));
   DetachedFile& file = GetFilesByPath()[path];
   file.content = *std::move(content);
   file.inode = GetFileId(duplicate.Get()).value_or(FileId()).inode;

@@ -4,7 +4,7 @@
 
 #include <atomic>
 #include <latch>
-#include <mutex>
+#include <semaphore>
 
 #include "base/time.h"
 #include "map/shim/shim_thread.h"
@@ -31,22 +31,23 @@ TEST(ProgramThreadsTest, SuspendsThreadsThatBlockAllSignals) {
 }
 
 [[noreturn]] void LockAllocatorAfterSuspension() {
-  std::mutex allocator_mutex;
+  std::binary_semaphore allocator_lock(1);
   std::atomic<bool> has_waiter = false;
   std::latch locked(1);
   StartShimThread([&] {
-    allocator_mutex.lock();
+    allocator_lock.acquire();
     locked.count_down();
     while (!has_waiter) std::this_thread::sleep_for(1ms);
-    allocator_mutex.unlock();
+    allocator_lock.release();
     while (true) std::this_thread::sleep_for(1ms);
   });
   locked.wait();
   SuspendProgram([&](size_t /*size_bytes*/) {
     has_waiter = true;
-    const std::lock_guard lock(allocator_mutex);
+    while (!allocator_lock.try_acquire()) std::this_thread::sleep_for(1ms);
+    allocator_lock.release();
   });
-  _exit(allocator_mutex.try_lock() ? EXIT_SUCCESS : EXIT_FAILURE);
+  _exit(allocator_lock.try_acquire() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 TEST(ProgramThreadsTest, SuspendsNoThreadThatHoldsALockOfTheAllocator) {
