@@ -59,7 +59,7 @@ No promise allows the following. They are limits of what the record shows.
 | 3 s without a write count as a fault of etcd, even with two healthy members | The probe talks to etcd alone, so it measures the machine's disk and CPUs, and not a daemon |
 | A standby that completes within 0.3 s of the fault is not known | The checker inspects the host's forks that long before the fault |
 | A job that names no fork and wrote nothing counts as forked only `--slack-seconds` after its record's creation, and a piped one not at all | The record precedes the return of `ff_fork`, and a piped job has no label |
-| A host counts as possibly full if `max_clone_count` other forks ran, or one where memory is limited | No record shows reservations |
+| A host counts as possibly full if `max_clone_count` other forks ran, or one where memory is limited or the timeout is below 5 s | No record shows reservations, or that a host declined colliding forks |
 | Most restarts may reuse pages | No record names spares or former standbys |
 | The test suite has a tolerance of 2 s, and accelerates the disk audit | Other tests load the machine, and the audit can take 7 minutes |
 | An episode whose load average exceeds the number of CPUs has that tolerance too | At a load average of 130 to 200 on 32 cores, three calls of `ff_fork` with short timeouts were 0.5 to 1.14 s late. The bound of 0.5 s has not been run on an idle machine |

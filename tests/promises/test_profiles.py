@@ -11,7 +11,8 @@ COVERED_PROFILES = ("mixed", "repeat-partial", "tasks-mixed", "backlog-partial")
 @pytest.mark.parametrize("profile", [name for name in PROFILES if name not in COVERED_PROFILES])
 def test_profile_keeps_the_promises(profile, tmp_path):
     transport = ("multicast", "relay")[list(PROFILES).index(profile) % 2]
-    overrides = {"episode_seconds": 4 if "faultless" in profile else 9}
+    is_short = "faultless" in profile and "resident" not in profile  # `serve` must start first.
+    overrides = {"episode_seconds": 4 if is_short else 9}
     if profile.startswith("backlog"):
         overrides |= {"has_backlog": True, "job_count": 6}
     max_image_mib = 24 if profile.startswith(("repeat", "resident", "backlog")) else 8

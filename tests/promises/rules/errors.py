@@ -84,14 +84,19 @@ def _is_fork_error_permitted(fork: Fork, outcome: Event, has_expired: bool) -> b
     history = fork.history
     times = (fork.start_time, outcome["time"])
     has_fault = bool(history.faults.list_faults(*times))
+    is_short = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
     if -outcome["result"] in DAEMON_ERRORS and list_parent_faults(fork, outcome["time"]):
         return True
     if outcome["result"] == -errno.ETIMEDOUT:
-        return has_expired and (has_fault or 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS)
+        # A wait in the queue can leave too little time for the start.
+        may_have_waited = bool(history.settings) and may_lack_hosts(fork, outcome["time"])
+        return has_expired and (has_fault or is_short or may_have_waited)
     if outcome["result"] != -errno.EAGAIN:
         return False
     if "starts no new fork" in outcome["error"]:
         return is_refused_by_drain(history, outcome, outcome["error"], [fork.parent_host])
+    if is_short and has_expired and _count_concurrent_forks(fork, outcome["time"]):
+        return True  # A host declines a fork that collides with another, even if it has room.
     # A fork waits for busy hosts until its timeout, but not for those that are down or draining.
     may_end_early = has_fault or bool(list_draining_hosts(history, *times))
     return (has_expired or may_end_early) and may_lack_hosts(fork, outcome["time"])
