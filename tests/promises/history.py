@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import re
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -20,6 +21,7 @@ SINGLE_JOB_USER_IDS = range(1 << 20, 1 << 30)
 # The machine that replaces a host has that host's address, and its name with this suffix.
 REPLACEMENT_SUFFIX = "-replacement"
 DEFAULT_SLACK_SECONDS = 2.0
+QUEUE_TIMEOUT_PATTERN = re.compile(r"the queue timeout (of \S+ s )?expired")
 TIME_RESOLUTION_SECONDS = 0.001  # `flockfork inspect` truncates its times.
 
 
@@ -189,7 +191,7 @@ class Job:
     @property
     def has_timed_out(self) -> bool:
         """Whether the job has reported the expiry of its queue timeout, and not too early."""
-        if not self.outcome or "the queue timeout of" not in self.error:
+        if not self.outcome or not QUEUE_TIMEOUT_PATTERN.search(self.error):
             return False
         duration_seconds = self.outcome["time"] - self.outcome["call_time"]
         return bool(0 < self.request["queue_timeout_seconds"] <= duration_seconds)

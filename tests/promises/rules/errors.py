@@ -4,7 +4,7 @@ import errno
 from collections.abc import Iterator
 
 from promises.fault_log import ANY_HOST
-from promises.history import Event, Fork, parse_end_time, parse_time
+from promises.history import QUEUE_TIMEOUT_PATTERN, Event, Fork, parse_end_time, parse_time
 from promises.rules.excuses import (
     get_kill_time,
     has_external_cause,
@@ -119,7 +119,9 @@ def check_fork_outcome(fork: Fork) -> Iterator[object]:
 
 def is_abort_error(fork: Fork, call: Event) -> bool:
     """Whether `call` reports that a kill, the timeout or a fault ended an elastic fork's wait."""
-    if not fork.is_elastic or fork.clone_ids or "the fork was aborted" not in call["error"]:
+    error = call["error"]
+    is_abort = "the fork was aborted" in error or QUEUE_TIMEOUT_PATTERN.search(error)
+    if not fork.is_elastic or fork.clone_ids or not is_abort:
         return False
     timeout_seconds = fork.call["queue_timeout_ms"] / 1000
     return bool(
