@@ -67,6 +67,8 @@ static void open_asynchronous_pipe(void) {
   EXPECT(fcntl(fds[0], F_SETOWN, getpid()) == 0 && fcntl(fds[0], F_SETFL, O_ASYNC) == 0);
 }
 
+static void open_thread_file(void) { EXPECT(open("/proc/thread-self/stat", O_RDONLY) >= 0); }
+
 static void open_inotify(void) { EXPECT(inotify_init() >= 0); }
 
 static void open_terminal(void) { EXPECT(posix_openpt(O_RDWR | O_NOCTTY) >= 0); }
@@ -226,6 +228,7 @@ static const struct {
     {"reseeding_handler", register_reseeding_handler},
     {"deleted_directory", open_deleted_directory},
     {"asynchronous_pipe", open_asynchronous_pipe},
+    {"thread_file", open_thread_file},
     {"inotify", open_inotify},
     {"terminal", open_terminal},
     {"stale_epoll_target", watch_closed_descriptor},

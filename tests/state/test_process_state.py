@@ -203,6 +203,11 @@ def test_external_pager_is_refused_for_the_calling_thread(shared_pool, tmp_path)
     assert re.search(EXPECTED_REFUSALS[case], message), message
 
 
+def test_file_of_a_thread_is_refused_for_the_calling_thread(shared_pool, tmp_path):
+    message = run_program(shared_pool, tmp_path, "refused_state", "thread_file", "calling_thread")
+    assert re.search(r"/task/\d+/stat\) is a kind of file that cannot be forked", message)
+
+
 def test_child_never_reads_zeros_after_a_concurrent_move(shared_pool, tmp_path):
     reason = run_program(shared_pool, tmp_path, "fork_beside_mremap").strip()
     assert reason == "" or "remapped address" in reason

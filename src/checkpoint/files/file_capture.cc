@@ -50,6 +50,10 @@ bool IsHandleOfLocalObject(const GuestFile& file) {
   return (file.flags & O_PATH) != 0 && (S_ISSOCK(file.status.st_mode) || file.status.st_nlink == 0);
 }
 
+bool IsThreadProcFile(const GuestFile& file) {
+  return file.path.starts_with("/proc/") && absl::StrContains(file.path, "/task/");
+}
+
 bool IsDeletedDirectory(const GuestFile& file) {
   return S_ISDIR(file.status.st_mode) && file.status.st_nlink == 0 &&
          file.path.ends_with(" (deleted)");
@@ -273,7 +277,8 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     *description.mutable_channel_end() = channel_ends_.at(&file);
   } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
-  } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file)) {
+  } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file) ||
+             (is_capture_child_ && IsThreadProcFile(file))) {
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   } else if (IsHostPath(file) && !IsUnreadableInput(file)) {
     description.set_host_path(file.path);

@@ -24,6 +24,7 @@ class FileCapture {
         detaches_descriptors_(request.detaches_descriptors),
         detaches_shared_state_(request.detaches_shared_state),
         stdout_is_result_(request.stdout_is_result),
+        is_capture_child_(request.parent_pid != 0),
         memory_files_(memory_files),
         copier_(copier),
         image_(image) {}
@@ -53,6 +54,7 @@ class FileCapture {
   bool detaches_descriptors_;
   bool detaches_shared_state_;
   bool stdout_is_result_;
+  bool is_capture_child_;  // Its clones have none of the parent's thread IDs.
   MemoryFileTable& memory_files_;
   PauseCopier& copier_;
   FrozenImage& image_;

@@ -44,7 +44,8 @@ void MemoryFileTable::AddSharedMapping(const std::shared_ptr<SourceFile>& file,
                                        const RangeSet& scratch_ranges) {
   if (!file->IsMemoryObject()) return;
   Entry& entry = GetEntry(file);
-  entry.is_writable |= is_writable;
+  // The shmdt of libflockfork recognizes only a memory file.
+  entry.is_writable |= is_writable || file->GetPath().starts_with("/SYSV");
   entry.readable_ranges.push_back({mapping.file_offset, mapping.range.size_bytes});
   for (const AddressRange& range : scratch_ranges.FindOverlaps(mapping.range)) {
     entry.scratch_ranges.push_back(

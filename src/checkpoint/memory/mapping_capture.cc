@@ -66,7 +66,8 @@ class GuestMemory : public ByteSource {
       return absl::OkStatus();
     }
     return MakeRefusal(
-        "%d bytes at address %#x must be copied and are unreadable; in a clone, make shared and "
+        "%d bytes at address %#x must be copied and are unreadable; remove guard regions there, "
+        "and in a clone make shared and "
         "MADV_DONTFORK memory readable before ff_fork",
         destination.size(), offset);
   }
