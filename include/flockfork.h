@@ -36,11 +36,10 @@ typedef struct {
 } ff_fork_options;
 
 typedef enum {
-  FF_MEMBER_RUNNING, /* Includes waiting for a page and waiting for a restart. */
-  /* Final: committed a result, exited with status 0, or was ended during a redundant run by a
-   * completed task queue. */
-  FF_MEMBER_SUCCEEDED,
-  FF_MEMBER_FAILED, /* Final: out of attempts, lost its page source, or was killed. */
+  FF_MEMBER_RUNNING,   /* Includes waiting for a page and waiting for a restart. */
+  FF_MEMBER_SUCCEEDED, /* Final: committed a result, or exited with status 0. */
+  /* Final: out of attempts, lost its page source, was killed, or was ended with its task queue. */
+  FF_MEMBER_FAILED,
 } ff_member_state;
 
 typedef struct {

@@ -117,8 +117,8 @@ int ff_fail_task(ff_cluster* cluster, uint64_t task_id, ff_task_failure failure,
   if (static_cast<unsigned>(failure) > FF_TASK_FATAL) {
     return SetLastError(-EINVAL, "%s: failure=%d is not an ff_task_failure", __func__, failure);
   }
-  const size_t size_bytes =
-      reason != nullptr ? strnlen(reason, guest_protocol::kMaxErrorTextBytes) : 0;
+  if (reason == nullptr || reason[0] == '\0') reason = "ff_fail_task was called without a reason";
+  const size_t size_bytes = strnlen(reason, guest_protocol::kMaxErrorTextBytes);
   return CloneCall(*cluster).Execute({.operation = Operation::kFailTask,
                                       .failure = static_cast<uint16_t>(failure),
                                       .task_id = task_id,

@@ -44,11 +44,12 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
   standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;
+    bool is_recorded = false;
     RunQueue(*queue, [&] {
       const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
-      if (!is_complete && queue->IsComplete()) {
+      if (!is_recorded && queue->IsComplete()) {
         is_complete = true;
-        RecordOutcome(*queue);
+        is_recorded = RecordOutcome(*queue);
         queue->ReleaseWorkers();
       }
       return is_owner_present;
@@ -218,8 +219,7 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
                                                             source.host().name()),
                              .is_preempted = true});
     };
-    const bool is_complete =
-        std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, on_partition);
+    std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, on_partition);
     if (source.queue_id() == 0) return;
     const auto holds_tasks = [&] {
       const std::shared_ptr<TaskWorker> current_worker = weak_worker.lock();
@@ -231,9 +231,7 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
     if (had_tasks && !holds_tasks()) std::this_thread::sleep_for(kExitTimeout);
     const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock();
     if (remaining_attempt == nullptr || weak_worker.expired()) return;
-    // The loss of a redundant run is harmless. That of other work, such as a commit, is a failure.
-    const bool has_succeeded = is_complete && holds_tasks() && !remaining_attempt->IsStdoutResult();
-    remaining_attempt->Kill({has_succeeded ? "" : kTaskQueueEndedReason, /*is_retriable=*/false});
+    remaining_attempt->Kill({kTaskQueueEndedReason, /*is_retriable=*/false});
   }).detach();
   return worker;
 }

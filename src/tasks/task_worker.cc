@@ -32,7 +32,7 @@ TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello)
       store_(std::make_shared<PayloadStore>(context.admission, context.data_directory,
                                             kMemoryLimitBytes)) {}
 
-bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
+void TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
                             const std::function<void()>& on_partition) {
   TimePoint last_contact_time = Clock::now();
   TimePoint partition_start_time = TimePoint::max();
@@ -57,7 +57,7 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
                   host.name(), DescribeHostStatus(status), stream.status().ToString());
     }
     // The caller fails the clone of a standalone queue, which must not exit with status 0 first.
-    if (is_queue_lost && hello_.queue_id != 0) return false;
+    if (is_queue_lost && hello_.queue_id != 0) return;
     std::optional<absl::Status> claim_status;
     if (is_queue_lost) {
       claim_status = ExplainMissingQueue(
@@ -67,7 +67,7 @@ bool TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
     if (claim_status) EndWork(*claim_status);
     if (changed_.WaitUntil(mutex_, Clock::now() + kReconnectInterval,
                            [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return has_ended_; })) {
-      return is_queue_complete_;
+      return;
     }
   }
 }
@@ -133,7 +133,6 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
     is_queue_abandoned_ = true;
     stream_->FinishSending();
   } else if (header.type == FrameType::kEnd) {
-    is_queue_complete_ = header.value != 0;
     EndWork(absl::OkStatus());
   } else if (header.type == FrameType::kRefusal) {
     EndWork(MakeGuestError(EPERM, "the task queue belongs to another user"));

@@ -22,9 +22,9 @@ class TaskWorker : private TaskStream::Handler {
   TaskWorker(const ClusterContext& context, const WorkerHello& hello);
 
   // Connects to the queue on `host`, again after each interruption, until the queue or the clone
-  // has ended. `host` was registered at `revision`. Returns true if the consumer has every output.
+  // has ended. `host` was registered at `revision`.
   // Calls `on_partition` while `host` has a lease and has been unreachable for some seconds.
-  bool ServeQueue(const proto::HostReference& host, int64_t revision,
+  void ServeQueue(const proto::HostReference& host, int64_t revision,
                   const std::function<void()>& on_partition);
 
   bool HoldsTasks() {
@@ -91,7 +91,6 @@ class TaskWorker : private TaskStream::Handler {
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;
-  bool is_queue_complete_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status claim_status_ ABSL_GUARDED_BY(mutex_);  // What claims return after the end.
 };
 

@@ -1,5 +1,5 @@
 /* Checks how a standalone queue treats its forks.
- * Usage: standalone_queue late_claim|second_fork|unrelated_fork|failed_fork|kill */
+ * Usage: standalone_queue late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|kill */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -74,6 +74,22 @@ static void replace_failed_fork(void) {
   puts(ff_get_fork_id(failed));
 }
 
+/* Prints the fork's ID. Clone 1 never finishes the task, and clone 2 repeats it. */
+static void end_redundant_run(void) {
+  const ff_fork_options options = {.clone_count = 2, .timeout_ms = 60000};
+  ff_cluster* cluster = NULL;
+  ff_task task;
+  const int member_id = ff_fork_for_task_queue(&options, 0, &address, &cluster);
+  if (member_id == 2) EXPECT(ff_receive_message(cluster, NULL, NULL, 0, -1) == 0);
+  if (member_id != 0) EXPECT(ff_claim_task(cluster, &task, -1) == 1);
+  if (member_id == 1) _exit(ff_send_message(cluster, 2, "", 0) != 0 || pause());
+  if (member_id == 2) {
+    _exit(ff_complete_task(cluster, task.id, "", 0) != 0 || ff_claim_task(cluster, &task, -1) != 0);
+  }
+  EXPECT(receive_output() == 1 && ff_join_clones(cluster, -1) == 1);
+  puts(ff_get_fork_id(cluster));
+}
+
 static void check_unrelated_fork(void) {
   ff_cluster* occupant = occupy_host();
   EXPECT(ff_attach_fork(queue, ff_get_fork_id(occupant)) == -EINVAL);
@@ -100,6 +116,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "second_fork") == 0) check_second_fork();
   if (strcmp(arguments[1], "unrelated_fork") == 0) check_unrelated_fork();
   if (strcmp(arguments[1], "failed_fork") == 0) replace_failed_fork();
+  if (strcmp(arguments[1], "redundant_run") == 0) end_redundant_run();
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
   return 0;
 }

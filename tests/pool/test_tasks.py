@@ -295,3 +295,20 @@ def test_clone_that_polls_rarely_gets_its_task(shared_pool):
 
     wait_until(claim_after_pause)
     assert fork.call_parent("kill 0") == (0, "")
+
+
+def test_clone_that_ends_in_a_redundant_run_fails_and_its_fork_succeeds(shared_pool):
+    fork_id = shared_pool.run_guest("standalone_queue", "redundant_run").stdout.strip()
+    fork = shared_pool.read_json("inspect", fork_id)
+    assert fork["state"] == "succeeded"
+    assert fork["members"][0]["failure_reason"] == "its task queue has ended"
+
+
+def test_task_that_fails_without_a_reason_has_an_error_text(shared_pool):
+    fork = ScriptedFork(shared_pool, 1)
+    assert fork.call_parent("submit -1 input")[0] == 0
+    assert fork.call_clone(1, "claim -1")[0] == 1
+    assert fork.call_clone(1, "fail 0 2") == (0, "")
+    result, text = fork.call_parent("output -1")
+    assert result == -ECANCELED and "without a reason" in text
+    assert fork.call_parent("kill 0") == (0, "")

@@ -56,7 +56,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   const proto::TaskSource& GetTaskSource() const { return image_->spec.task_source(); }
   const proto::Descriptor& GetDescriptor() const { return image_->descriptor; }
   uid_t GetOwnerUid() const { return image_->spec.owner_uid(); }
-  bool IsStdoutResult() const { return image_->spec.stdout_is_result(); }
 
   // Restores and releases a further process, which must not outlive this object. It is killed when
   // the clone ends.

@@ -30,12 +30,6 @@ def _find_exit(fork: Fork, attempt: Attempt) -> Event | None:
     return fork.find_event("planned_exit", member=attempt.clone_id, attempt=attempt.number)
 
 
-def _has_ended_in_redundant_run(fork: Fork, attempt: Attempt) -> bool:
-    identity = {"member": attempt.clone_id, "attempt": attempt.number}
-    claim_count = len(fork.find_events("task_claim", result=1, **identity))
-    return fork.call["is_ordered"] and claim_count > len(fork.find_events("task_end", **identity))
-
-
 def _has_waited_until_queue_end(fork: Fork, attempt: Attempt) -> bool:
     """Whether `attempt` is an elastic fork's restart that found no host while tasks remained."""
     queue_end = fork.find_event("task_close_call") or fork.find_event("planned_exit", member=0)
@@ -74,8 +68,7 @@ def check_success_has_cause(fork: Fork) -> Iterator[object]:
         planned_exit = _find_exit(fork, attempt)
         has_commit = commit is not None and not commit.get("is_stdout")
         has_exited = planned_exit is not None and planned_exit["status"] == 0
-        has_cause = has_commit or has_exited or _has_ended_in_redundant_run(fork, attempt)
-        if attempt.state == "succeeded" and not has_cause:
+        if attempt.state == "succeeded" and not has_commit and not has_exited:
             yield attempt
 
 
