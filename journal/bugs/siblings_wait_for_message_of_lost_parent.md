@@ -11,6 +11,7 @@ each only waits without a timeout, and has received nothing in between, their ca
 threads must be in a private futex wait without a timeout, and must not have run. Failing every receive after the
 parent's end was rejected, because clones may go on exchanging messages. Python waits in short calls, which
 `ff_poll_message` marks as one unlimited wait. A thread that waits in another way, such as `pthread_join`, counts as a
-possible sender. A signal handler does not.
+possible sender. So does
+a timer or a child, since a reviewer (a model) showed a regression with `receive_with_alarm_fails_as_deadlock`.
 
 **Test.** `test_receives_of_orphans_fail_only_if_no_thread_can_send`. Seen to fail on the old code.

@@ -178,7 +178,7 @@ def test_python_withdraws_from_a_barrier_and_notices_that_no_sender_remains(shar
 
 
 ORPHANED_RECEIVERS = """
-import errno, os, sys, threading, time, flockfork
+import errno, os, signal, sys, threading, time, flockfork
 cluster = flockfork.fork(2, timeout=60)
 if not cluster.is_clone:
     print(cluster.fork_id, flush=True)
@@ -186,21 +186,25 @@ if not cluster.is_clone:
 def send_late():
     time.sleep(4)
     cluster.send_message(3 - cluster.member_id, b"received")
-target = send_late if sys.argv[1] == "received" else threading.Event().wait
+if sys.argv[1] == "alarm":
+    signal.signal(signal.SIGALRM, lambda *arguments: send_late())
+    signal.alarm(4)
+target = send_late if sys.argv[1] == "thread" else threading.Event().wait
 thread = threading.Thread(target=target)
 thread.start()
 try:
     print(cluster.receive_message()[1].decode(), flush=True)
-    thread.join()
+    thread.join(None if target is send_late else 0)
 except OSError as error:
     print(errno.errorcode[error.errno], flush=True)
 os._exit(0)
 """
 
 
-@pytest.mark.parametrize("expected", ["EHOSTDOWN", "received"])
-def test_receives_of_orphans_fail_only_if_no_thread_can_send(shared_pool, expected):
-    command = [sys.executable, "-c", ORPHANED_RECEIVERS, expected]
+@pytest.mark.parametrize("sender", ["none", "thread", "alarm"])
+def test_receives_of_orphans_fail_only_if_no_thread_can_send(shared_pool, sender):
+    expected = "EHOSTDOWN" if sender == "none" else "received"
+    command = [sys.executable, "-c", ORPHANED_RECEIVERS, sender]
     fork_id = shared_pool.run_command("run", "--", *command).stdout.strip()
     shared_pool.run_command("wait", fork_id, "--timeout=60")
     assert shared_pool.run_command("logs", fork_id).stdout.count(expected) == 2

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <map>
 
 #include "base/procfs.h"
@@ -26,6 +27,13 @@ bool IsInUntimedFutexWait(pid_t tid) {
           is_operation(FUTEX_WAIT_BITSET_PRIVATE | FUTEX_CLOCK_REALTIME));
 }
 
+// Whether a timer of the process may run a signal handler.
+bool MayHandleTimer(pid_t pid) {
+  const std::string status = ReadProcFile(pid, "status").value_or("");
+  return (ParseNumber(FindField(status, "SigCgt"), 16) >> (SIGALRM - 1) & 1) != 0 ||
+         !ReadProcFile(pid, "timers").value_or("").empty();
+}
+
 // Returns ProbeReceiverReply.activity_count, or 0 after an error.
 uint64_t ProbeReceiver(ChannelPool& channels, const ForkState& state, uint32_t clone_id,
                        uint64_t deadlocked_activity_count = 0) {
@@ -47,10 +55,14 @@ uint64_t ProbeReceiver(ChannelPool& channels, const ForkState& state, uint32_t c
 
 std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver_count) {
   const auto tids = ListProcDirectory(clone_pid, "task");
-  if (!tids.ok()) return std::nullopt;
+  if (!tids.ok() || MayHandleTimer(clone_pid)) return std::nullopt;
   uint64_t switch_count = 0;
   size_t active_count = 0;
   for (const pid_t tid : *tids) {
+    // A child can send a signal.
+    if (!ReadProcFile(clone_pid, absl::StrCat("task/", tid, "/children")).value_or("").empty()) {
+      return std::nullopt;
+    }
     if (tid == clone_pid) continue;  // The leader thread runs no code of the program.
     if (IsInUntimedFutexWait(tid)) {
       const std::string status = ReadProcFile(tid, "status").value_or("");
