@@ -10,3 +10,6 @@ Found by a developer (a model), as the remainder of an earlier fix.
 in paths that a process outside the tasks changes, except for logs and temporary files. Cost: `@PG` lines change.
 
 **Test.** New cases of `test_derived_path_is_refused`. Seen to fail on the old code.
+
+A tester (a model) found a regression, `derived_name_in_temporary_directory_is_refused`: after `cd $(mktemp -d)`, that
+directory counted as the working directory. The command's own counts now. Test: `test_temporary_file_can_have_a_derived_name`.

@@ -12,3 +12,6 @@ profile.
 file. Only an abridged helper was run, and no repeat index, for which hisat2 uses the read lengths.
 
 **Test.** `test_profile_applies_to_script_that_starts_through_env`. Seen to fail on the old code.
+
+A tester (a model) found a regression, `fork_in_forks_env_script_of_equal_name`: `--fork-in bwa` selected a shell script
+named `bwa`. Shells are exempt now. Test: `test_fork_in_skips_a_shell_script_with_the_name_of_the_program`.

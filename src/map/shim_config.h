@@ -71,6 +71,7 @@ struct ShimConfig {
   std::string socket_path;
   uint64_t stdout_device = 0;
   uint64_t stdout_inode = 0;
+  std::string working_directory;  // Of the command.
 };
 
 // Sets the environment variable of the calling process. Not thread-safe.

@@ -167,3 +167,12 @@ def test_profile_applies_to_script_that_starts_through_env(shared_pool, tmp_path
     job = MapJob(tmp_path, ["sh", "-c", f"./{name} $0 && cat $0", "{}"], ([">read\nACGT\n"],))
     job.run_map(shared_pool)
     assert job.read_output_lines() == [">read", "ACGT"]
+
+
+def test_fork_in_skips_a_shell_script_with_the_name_of_the_program(shared_pool, tmp_path):
+    (tmp_path / "tac").write_text("#!/usr/bin/env bash\nread -r line <$1 && tac $1")
+    (tmp_path / "tac").chmod(0o755)
+    job = MapJob(tmp_path, ["./tac", "{}"], ([">read\nACGT\n"],))
+    (tmp_path / "reads1").write_text(job.mates[0][0])
+    job.run_map(shared_pool, "--fork-in=tac")
+    assert job.read_output_lines() == ["ACGT", ">read"]

@@ -84,7 +84,7 @@ def test_static_shell_can_only_pass_the_path_on(
 
 
 def test_temporary_file_can_have_a_derived_name(shared_pool, tmp_path, installation):
-    script = "directory=$(mktemp -d); echo >$directory/$(basename $0); cat $0; rm -r $directory"
+    script = "cd $(mktemp -d); echo >$(basename $0); cat $0; rm -r $PWD"
     result = run_with_substitute(shared_pool, tmp_path, installation, ["sh", "-c", script, "{}"])
     assert result.returncode == 0, result.stderr
 

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/text_file.h"
 #include "map/control_protocol.h"
@@ -45,6 +46,8 @@ absl::Status ProgramProcess::Start(const std::vector<std::string>& command, Shim
   }
   config.stdout_device = status.st_dev;
   config.stdout_inode = status.st_ino;
+  std::error_code error;
+  config.working_directory = std::filesystem::current_path(error);
 
   signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   const pid_t pid = fork();

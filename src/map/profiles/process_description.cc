@@ -29,6 +29,8 @@ void ReplaceListItems(const std::string& item, const std::string& replacement,
 }
 
 std::string FindEnvScriptName(const ProcessDescription& process) {
+  // A shell is never forked, and its script can have the name of the program that it wraps.
+  if (process.command_name.ends_with("sh")) return "";
   const auto argument = std::ranges::find_if(
       process.arguments, [](const std::string& text) { return !text.starts_with('-'); });
   if (argument == process.arguments.end()) return "";

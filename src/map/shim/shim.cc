@@ -190,7 +190,7 @@ void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
       !absl::StrContains(path, kSubstituteNamePrefix))
     return;
   const GuestMutexLock lock(&mutex_);
-  ExitIfFailed(CheckDerivedName(directory_fd, path, policy_.log_file_patterns));
+  ExitIfFailed(CheckDerivedName(config_, directory_fd, path, policy_.log_file_patterns));
 }
 
 UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {

@@ -40,7 +40,7 @@ absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const 
   return MakeDerivedPathError(absolute_path);
 }
 
-absl::Status CheckDerivedName(int directory_fd, const char* path,
+absl::Status CheckDerivedName(const ShimConfig& config, int directory_fd, const char* path,
                               std::span<const std::string> log_patterns) {
   // The script of a resident parent runs once for all samples.
   if (GetResidentLogPath() != nullptr) return absl::OkStatus();
@@ -48,15 +48,17 @@ absl::Status CheckDerivedName(int directory_fd, const char* path,
   const std::filesystem::path absolute_path = GetAbsolutePath(directory_fd, path);
   std::error_code error;
   const std::string directory = weakly_canonical(absolute_path.parent_path(), error) / "";
-  const std::string working_directory = std::filesystem::current_path(error) / "";
+  const std::string working_directory = std::filesystem::path(config.working_directory) / "";
   const auto contains_path = [&](const std::string& root) {
-    return directory.starts_with(root + "/");
+    // The command can run below /tmp, and TMPDIR can be below its working directory.
+    return directory.starts_with(root + "/") && directory != working_directory &&
+           (!directory.starts_with(working_directory) ||
+            (root + "/").starts_with(working_directory));
   };
   const auto matches_name = [&](const std::string& pattern) {
     return fnmatch(pattern.c_str(), absolute_path.filename().c_str(), /*flags=*/0) == 0;
   };
-  const bool is_temporary = !directory.starts_with(working_directory) &&
-                            std::ranges::any_of(ListTemporaryDirectories(), contains_path);
+  const bool is_temporary = std::ranges::any_of(ListTemporaryDirectories(), contains_path);
   if (is_temporary || std::ranges::any_of(log_patterns, matches_name)) return absl::OkStatus();
   return MakeDerivedPathError(absolute_path);
 }

@@ -15,7 +15,7 @@ absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const 
 
 // Call it for each path that a process outside the tasks changes. Fails if `path` has the name of a
 // substitute, which is the same for every sample, unless it is temporary or matches `log_patterns`.
-absl::Status CheckDerivedName(int directory_fd, const char* path,
+absl::Status CheckDerivedName(const ShimConfig& config, int directory_fd, const char* path,
                               std::span<const std::string> log_patterns);
 
 bool ContainsSubstitute(const ShimConfig& config, std::string_view argument);
