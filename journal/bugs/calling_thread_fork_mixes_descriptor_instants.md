@@ -6,8 +6,9 @@ Found by a model that read the code.
 
 **Cause.** The parent's other threads were stopped only if it had shared memory.
 
-**Fix.** They are also stopped if it has a file open for reading or, unless descriptors are detached, a pipe, socket or
-event descriptor. That costs such parents a pause. Under a tracer, a parent with only files is accepted if their offsets
-are the same before and after the capture.
+**Attempt.** The threads were also stopped if the parent had a file open for reading or a pipe. That fixed it, but a
+tester (a model) of area `review_state` showed that the stop cut another thread's blocked write short, in almost any
+call of Python's `map`. That silent loss in the parent is worse, so the change was undone. Refusing a changed offset
+would refuse every parent with a reader thread.
 
-**Test.** `tests/state/calling_thread_descriptors.c`. It failed on the old code.
+**Test.** `calling_thread_fork_mixes_descriptor_instants.sh`, as an expected failure.

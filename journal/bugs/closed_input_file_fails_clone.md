@@ -22,19 +22,14 @@ restarts fail too. The attributes cannot tell an append from a longer rewrite.
 - An OFD lock on the description gives that proof, but blocks other programs' write locks.
 - A held lease would allow a copy before the write, but fails a writer's `open` with `O_NONBLOCK`.
 
-**Fix.** It has two parts, neither of which trusts that a longer file is an append:
+**Fix of the restarts.** Before `ff_fork` returns, the parent's host hashes each page of the smallest open files that it
+has not copied, up to 256 MiB. It serves a page for as long as the hash matches. That costs one read of those files for
+each fork, limited to an eighth of the remaining timeout. Sampling a larger file was rejected, since it misses a write
+beside an append (`append_to_unhashed_input_fails_all_attempts.sh`).
 
-- Before `ff_fork` returns, the parent's host hashes each page of the smallest open files that it has not copied, up to
-  256 MiB. It serves a page for as long as the hash matches. That costs one read of those files for each fork, limited to
-  an eighth of the remaining timeout. Sampling a larger file was rejected, since it misses a write beside an append.
-- A file of up to 256 MiB that was written in the last hour is served even on a host that has it, so it keeps its size and
-  needs no check at a commit. Its pages come from that host's file until this changes. It shows the original's inode
-  number, mode and owner, but another device and another link in `/proc/self/fd`, and its reads pass through FUSE.
-
-Access times and inotify were considered as proof that a clone has not read since the append. Both miss a mapping
-between two appends, and other machines' writes.
-
-What remains: an append to an older file costs the running attempts one restart (`append_to_old_input_fails_attempt.sh`),
-and one to a file beyond the limit still fails clones that read it (`append_to_unhashed_input_fails_all_attempts.sh`).
+**Third attempt for the running clone.** Files written in the last hour were served through FUSE even on a host that had
+them, which kept their size and made the script pass. A tester (a model) of area `review_state` showed that `flock` on
+such a file excluded no other clone, and that `copy_file_range` and extended attributes failed, so it was undone. An
+append therefore still costs the running attempts one restart.
 
 **Test.** `tests/state/appended_files.c`. It failed on the old code.

@@ -7,7 +7,9 @@ Found by a model that reviewed the fix of `atfork_generator_repeats`: `fork_hand
 **Cause.** The refusal tested the module's imports, and nearly every module imports `getpid` or a clock.
 
 **Fix.** The library searches the machine code of the skipped handler, and of the functions that it calls directly, for
-a call of such a function, and refuses the fork if it finds one. That also covers a module that contains an allocator. A
+a call of such a function, and refuses the fork if it finds one. That also covers a program that contains an allocator. Libraries
+and `clock_gettime` are exempt: a tester (a model) of area `review_state` showed that libgc was refused.
+ A
 trial run in two child processes was rejected, because it costs two copies of the page tables.
 
 Open: a handler that only sets a flag, for a generator that later seeds itself from the process ID or the time, has the

@@ -9,10 +9,11 @@ Found by a tester (a model), area `memory`: `sparse_mapping_cannot_grow.sh`.
 **First attempt.** Nothing was built. Registering the range would join only copied mappings, because an extent that maps the
 image is a mapping of its own.
 
-**Fix.** A private anonymous mapping that has an extent is registered as a whole. Its extents are copied or mapped
-together, and in the second case the untouched ranges map the image file too, so the kernel merges the parts. The pager
-treats those ranges as growth. The cost is a trapped fault, about 100 us, for the first access to each 2 MiB of them, and
-small pages there, as for smaller untouched ranges. Shared mappings stay split, as does a mapping that loses an extent to
-the limit of 256.
+**Second attempt.** The whole mapping was registered, and mapped from the image. A tester (a model) of area
+`review_state` measured first writes to the untouched ranges at 20 times their earlier cost, without huge pages, so that
+was undone.
+
+**Fix.** `libflockfork` exports an `mremap` that, after `EFAULT` in a clone, moves the parts one by one. A program that
+finds the C library's function first, such as Python, still gets `EFAULT`; glibc's `realloc` then copies.
 
 **Test.** `tests/state/sparse_growth.c`. It failed on the old code.

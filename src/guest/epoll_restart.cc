@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
+#include <csignal>
+
 #include "base/next_definition.h"
 #include "guest/cluster_handle.h"
 #include "guest/deadline.h"
@@ -17,9 +19,29 @@ extern "C" [[gnu::visibility("default")]] int epoll_pwait(int fd, epoll_event* e
 namespace flockfork::guest {
 namespace {
 
+// A wait in poll(2) is slower, and each event wakes all its threads. So it is used only if the
+// clone ignores, at its first wait, a signal other than those that shells and runtimes ignore.
+bool ExpectsIgnoredSignals() {
+  constexpr int kCustomarySignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGPIPE, SIGCHLD,
+                                       SIGTSTP, SIGTTIN, SIGTTOU, SIGXFSZ};
+  static std::atomic<int> cached_result = -1;
+  if (cached_result < 0) {
+    bool is_any_ignored = false;
+    for (int number = 1; number < NSIG; ++number) {
+      struct sigaction action {};
+      is_any_ignored |= std::ranges::count(kCustomarySignals, number) == 0 &&
+                        sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+    }
+    cached_result = is_any_ignored ? 1 : 0;
+  }
+  return cached_result == 1;
+}
+
 // `read_events(timeout_ms)` is the C library's function. `mask` is that of epoll_pwait, or null.
 int WaitForEvents(int fd, int timeout_ms, const sigset_t* mask, auto read_events) {
-  if (GetCloneDepth() == 0 || timeout_ms == 0) return read_events(timeout_ms);
+  if (GetCloneDepth() == 0 || timeout_ms == 0 || !ExpectsIgnoredSignals()) {
+    return read_events(timeout_ms);
+  }
   const Deadline deadline = Deadline(timeout_ms).Extend(/*extra_ms=*/1);  // It rounds down.
   for (int remaining_ms = timeout_ms;; remaining_ms = deadline.GetRemainingMilliseconds()) {
     if (const int result = read_events(0); result != 0 || remaining_ms == 0) return result;

@@ -177,14 +177,14 @@ bool MayReseedGenerator(void (*handler)()) {
   constexpr std::string_view kSeedSourceNames[] = {"getpid",
                                                    "time",
                                                    "gettimeofday",
-                                                   "clock_gettime",
+
                                                    "getrandom",
                                                    "getentropy",
                                                    "srand",
                                                    "srandom",
                                                    "srand48",
                                                    "_ZNSt6chrono3_V212system_clock3nowEv",
-                                                   "_ZNSt6chrono3_V212steady_clock3nowEv",
+
                                                    "_ZNSt13random_device9_M_getvalEv"};
   if (CallsImportedFunction(handler, kSeedSourceNames)) return true;
   constexpr std::string_view kRuntimeTexts[] = {"jemalloc", "tcmalloc", "OMP_NUM_THREADS"};

@@ -129,6 +129,7 @@ class CallSearch {
 bool CallsImportedFunction(void (*function)(), std::span<const std::string_view> names) {
   dl_find_object module{};
   if (_dl_find_object(reinterpret_cast<void*>(function), &module) != 0) return false;
+  if (module.dlfo_link_map->l_prev != nullptr) return false;
   const auto* header = static_cast<const UnwindHeader*>(module.dlfo_eh_frame);
   if (header == nullptr || !std::ranges::equal(header->prefix, kUnwindHeaderPrefix)) return false;
   return CallSearch(*module.dlfo_link_map, *header, names)

@@ -42,7 +42,6 @@ struct CloneProcess::State {
   std::unique_ptr<CloneNamespace> clone_namespace;
   UniqueFd guest_pidfd;
   std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
-  std::shared_ptr<ServedFilePages> served_file_pages;
   ReopenedFiles reopened_files;
   UniqueFd connection;
   UniqueFd release_event;
@@ -67,22 +66,17 @@ absl::Status CloneProcess::State::MountServedFiles(const RestoreRequest& request
     KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
     clone_namespace->Kill();
   };
-  served_file_pages = std::make_shared<ServedFilePages>(request.served_files);
-  FF_ASSIGN_OR_RETURN(served_files,
-                      ServedFileSystem::Mount(request.descriptor, served_file_pages, kill_clone));
+  FF_ASSIGN_OR_RETURN(
+      served_files, ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone));
   return absl::OkStatus();
 }
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
                                                      const proto::Descriptor& descriptor,
                                                      Restorer& restorer, FdTable& fd_table) {
-  const auto open_served_file = [&](int file_index, int host_fd) -> absl::StatusOr<UniqueFd> {
+  const auto open_served_file = [&](int file_index) -> absl::StatusOr<UniqueFd> {
     FF_RETURN_IF_ERROR(MountServedFiles(request));
-    if (host_fd >= 0) {
-      served_file_pages->AddHostFile(host_fd, descriptor.open_files(file_index).regular_file(),
-                                     descriptor.uid());
-    }
-    return served_files->OpenFile(file_index, host_fd);
+    return served_files->OpenFile(file_index);
   };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   connection = std::move(sockets.local);

@@ -262,19 +262,14 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
   switch (file.kind_case()) {
     case OpenFile::kRegularFile: {
       const OpenFile::RegularFile& regular_file = file.regular_file();
-      if (regular_file.is_always_served()) return host_files_.open_served_file(file_index, -1);
+      if (regular_file.is_always_served()) return host_files_.open_served_file(file_index);
       FF_ASSIGN_OR_RETURN(UniqueFd same_file,
                           OpenSameFile(regular_file.path(), regular_file.identity(), fd_table_));
-      if (same_file.IsValid() && IsLikelyToChange(regular_file)) {
-        // This fails on a host without FUSE.
-        auto served_file = host_files_.open_served_file(file_index, same_file.Get());
-        if (served_file.ok()) return served_file;
-      }
       if (same_file.IsValid() &&
           host_files_.reopened_files->AddFile(same_file.Get(), regular_file, descriptor_.uid())) {
         return same_file;
       }
-      return host_files_.open_served_file(file_index, -1);
+      return host_files_.open_served_file(file_index);
     }
     case OpenFile::kHostPath:
       return OpenHostPath(file.host_path(), open_flags, fd_table_);

@@ -15,9 +15,8 @@ struct HostFiles {
   int stderr_fd = -1;
   int connection_fd = -1;
   PageSource* pages = nullptr;  // For memory files.
-  // Opens descriptor.open_files(file_index), a regular file, on the ServedFileSystem. `host_fd` is
-  // the same file on this host, or -1.
-  std::function<absl::StatusOr<UniqueFd>(int file_index, int host_fd)> open_served_file;
+  // Opens descriptor.open_files(file_index), a regular file that this host lacks.
+  std::function<absl::StatusOr<UniqueFd>(int file_index)> open_served_file;
   ReopenedFiles* reopened_files = nullptr;
 };
 

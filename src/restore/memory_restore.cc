@@ -89,39 +89,6 @@ absl::Status RegisterRange(const UniqueFd& userfaultfd, AddressRange range,
                         range.size_bytes);
 }
 
-RangeSet GetExtentRanges(const proto::Descriptor& descriptor) {
-  std::vector<AddressRange> ranges;
-  for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
-    ranges.push_back({extent.address(), extent.page_count() * kPageSize});
-  }
-  return RangeSet(std::move(ranges));
-}
-
-std::vector<AddressRange> ListAnonymousMappings(const proto::Descriptor& descriptor) {
-  std::vector<AddressRange> ranges;
-  for (const proto::Mapping& mapping : descriptor.mappings()) {
-    if (mapping.is_file_backed() || mapping.is_shared() || mapping.has_memory_file_index())
-      continue;
-    ranges.push_back({mapping.address(), mapping.page_count() * kPageSize});
-  }
-  return ranges;
-}
-
-// Adds the untouched parts of each mapping whose extents all map the image, so that it remains one
-// mapping. The pager fills them with zeros, like growth.
-ImageMapping ExtendToWholeMappings(ImageMapping image, const proto::Descriptor& descriptor) {
-  const RangeSet image_ranges(image.ranges);
-  const RangeSet copied_ranges = GetExtentRanges(descriptor).Subtract(image_ranges);
-  for (const AddressRange& range : ListAnonymousMappings(descriptor)) {
-    if (image_ranges.FindOverlaps(range).empty() || !copied_ranges.FindOverlaps(range).empty()) {
-      continue;
-    }
-    std::ranges::copy(image_ranges.FindGaps(range), std::back_inserter(image.ranges));
-  }
-  std::ranges::sort(image.ranges, {}, &AddressRange::address);
-  return image;
-}
-
 // A file mapping is registered as a whole, so that none of its pages reads zeros by default. In
 // `image_ranges`, the pages that the image file has must fault too: they may not have arrived, or
 // may have been discarded.
@@ -137,11 +104,6 @@ absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor
   for (const proto::MemoryExtent& extent : descriptor.layout().memory_extents()) {
     extents.push_back({extent.address(), extent.page_count() * kPageSize});
     if (extent.shared_file_offset() != 0) file_mappings.push_back(extents.back());
-  }
-  // A partial registration would split the mapping, across which mremap(2) then fails.
-  const RangeSet extent_ranges = GetExtentRanges(descriptor);
-  for (const AddressRange& range : ListAnonymousMappings(descriptor)) {
-    if (!extent_ranges.FindOverlaps(range).empty()) extents.push_back(range);
   }
   const RangeSet file_ranges(std::move(file_mappings));
   const RangeSet other_ranges = RangeSet(std::move(extents)).Subtract(file_ranges);
@@ -229,8 +191,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
       AddMappingCalls(mapping, -1, program);
     }
   }
-  const ImageMapping extended_image = ExtendToWholeMappings(image, descriptor);
-  FF_RETURN_IF_ERROR(MapHostImage(descriptor, extended_image, restorer, fd_table));
+  FF_RETURN_IF_ERROR(MapHostImage(descriptor, image, restorer, fd_table));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
   if (NeedsCollapseFilter(image)) AddCollapseFilter(image, restorer);
   fds.populated_ranges = image.complete_ranges;
@@ -238,7 +199,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
     if (!mapping.has_memory_file_index()) continue;
     program.AddCall("munmap", SYS_munmap, mapping.address(), mapping.page_count() * kPageSize);
   }
-  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(extended_image.ranges)));
+  FF_RETURN_IF_ERROR(RegisterMemory(fds.memory, descriptor, RangeSet(image.ranges)));
   return fds;
 }
 

@@ -107,12 +107,6 @@ class ServedFileSystem::Server {
     return result.get() ? absl::OkStatus() : absl::InternalError("starting a FUSE session failed");
   }
 
-  // Precedes the first lookup of `inode`.
-  void SetHostAttributes(fuse_ino_t inode, const struct stat& attributes) {
-    const absl::MutexLock lock(&mutex_);
-    host_attributes_[inode] = attributes;
-  }
-
   // The caller must still have the `device_fd` of Start open.
   bool DeleteMissingDirectory() const {
     return fuse_lowlevel_notify_delete(session_, FUSE_ROOT_ID, kMissingDirectoryInode,
@@ -166,9 +160,6 @@ class ServedFileSystem::Server {
     };
     if (const auto file = files_.find(inode); file != files_.end()) {
       attributes.st_mode = S_IFREG | 0400;
-      if (const absl::MutexLock lock(&mutex_); host_attributes_.contains(inode)) {
-        attributes = host_attributes_.at(inode);
-      }
       attributes.st_size = static_cast<off_t>(file->second.contents().size_bytes());
       attributes.st_blocks = (attributes.st_size + 511) / 512;
       attributes.st_mtim = ToTimespec(file->second.modification_time_ns());
@@ -233,8 +224,6 @@ class ServedFileSystem::Server {
 
   uid_t uid_;
   std::map<fuse_ino_t, proto::OpenFile::RegularFile> files_;
-  mutable absl::Mutex mutex_;
-  std::map<fuse_ino_t, struct stat> host_attributes_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<PageSource> pages_;
   std::function<void(const absl::Status&)> on_read_failure_;
   fuse_session* session_ = nullptr;
@@ -265,10 +254,7 @@ absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
   return file_system;
 }
 
-absl::StatusOr<UniqueFd> ServedFileSystem::OpenFile(int file_index, int host_fd) const {
-  if (struct stat attributes{}; host_fd >= 0 && fstat(host_fd, &attributes) == 0) {
-    server_->SetHostAttributes(kFirstInode + file_index, attributes);
-  }
+absl::StatusOr<UniqueFd> ServedFileSystem::OpenFile(int file_index) const {
   UniqueFd file(openat(mount_.Get(), absl::StrCat(file_index).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.IsValid()) return MakeErrnoError("opening served file %d failed", file_index);
   return file;

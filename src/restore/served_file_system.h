@@ -21,9 +21,8 @@ class ServedFileSystem {
   // Waits for a read in progress. Later reads fail.
   ~ServedFileSystem();
 
-  // Opens descriptor.open_files(file_index), which is a regular file. Unless `host_fd` is -1, the
-  // result shows the inode number, link count, mode and owner of that file.
-  absl::StatusOr<UniqueFd> OpenFile(int file_index, int host_fd) const;
+  // Opens descriptor.open_files(file_index), which is a regular file.
+  absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
   // Returns a deleted directory that, unlike any other, cannot be listed as empty.
   int GetMissingDirectory() const { return missing_directory_.Get(); }
 

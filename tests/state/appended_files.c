@@ -1,5 +1,5 @@
 /* The parent appends to files that were open at the fork. Clones read the bytes and the size of
- * the fork instant: in their first attempt if the files are new, and otherwise after a restart. */
+ * the fork instant: at the latest after one restart. */
 #include "state.h"
 
 enum { kFileCount = 2 };
@@ -12,16 +12,14 @@ static void verify_file(int fd, size_t size) {
   EXPECT(read(fd, buffer, size + 1) == (ssize_t)size && has_pattern(buffer, size, 1));
 }
 
-static void fork_and_append(bool are_files_old) {
+int main(void) {
   int fds[kFileCount];
   for (int index = 0; index < kFileCount; ++index) {
     write_pattern_file(kPaths[index], kSizes[index], 1);
-    if (are_files_old) backdate_file(kPaths[index]);
     wait_until_file_settles(kPaths[index]);
     fds[index] = open(kPaths[index], O_RDONLY);
   }
-  const ff_fork_options options = {
-      .clone_count = 1, .max_attempts = are_files_old ? 2 : 1, .timeout_ms = 60000};
+  const ff_fork_options options = {.clone_count = 1, .max_attempts = 2, .timeout_ms = 60000};
   ff_cluster* cluster = NULL;
   const int member_id = ff_fork_with_flags(&options, FF_FORK_NO_STANDBY, &cluster);
   EXPECT(member_id >= 0);
@@ -37,10 +35,4 @@ static void fork_and_append(bool are_files_old) {
   }
   EXPECT(mkdir("appended", 0755) == 0);
   expect_clones_succeed(cluster);
-  EXPECT(rmdir("appended") == 0 && unlink(kPaths[0]) == 0 && unlink(kPaths[1]) == 0);
-}
-
-int main(void) {
-  fork_and_append(false);
-  fork_and_append(true);
 }

@@ -33,7 +33,6 @@ static void verify(bool is_clone) {
 
 int main(void) {
   write_pattern_file("input", kSize, 1);
-  backdate_file("input");
   wait_until_file_settles("input");
   struct statfs file_system;
   EXPECT(statfs("input", &file_system) == 0);

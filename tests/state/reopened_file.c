@@ -6,7 +6,6 @@
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   write_pattern_file("input", kPageSize, 1);
-  backdate_file("input");
   wait_until_file_settles("input");
   const int fd = open("input", O_RDONLY);
   ff_cluster* cluster = NULL;

@@ -100,12 +100,6 @@ static inline void wait_until_file_settles(const char* path) {
   EXPECT(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &status.st_ctim, NULL) == 0);
 }
 
-/* A host reopens such a file, and serves one that was written recently. */
-static inline void backdate_file(const char* path) {
-  const struct timespec times[2] = {{.tv_sec = 1}, {.tv_sec = 1}};
-  EXPECT(utimensat(AT_FDCWD, path, times, 0) == 0);
-}
-
 /* Enters a mount namespace, and creates the directories of an overlay. */
 static inline void prepare_overlay_mount(void) {
   EXPECT(unshare(CLONE_NEWNS) == 0 && mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) == 0);

@@ -19,7 +19,7 @@ constexpr uint64_t kMinRetainedRangeBytes = 4 * kPageSize;
 constexpr size_t kMaxRetainedRangeCount = size_t{1} << 18;
 
 // A zero range of this size is left out of the image, so that a sparse reservation costs no page
-// state. Smaller ones stay, because a clone's shared mapping is split at each such hole.
+// state. Smaller ones stay, because a clone's mapping is split at each such hole.
 constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 
 constexpr std::pair<const char*, int> kAdviceByFlag[] = {

@@ -142,7 +142,7 @@ absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_c
   }
   return MakeRefusal(
       "fork_function has not called fork(2) on the calling thread, while other threads can write "
-      "to shared memory or use open files");
+      "to shared memory");
 }
 
 void GuestThreads::ResumeThreads() {

@@ -1,6 +1,5 @@
 #include "checkpoint/threads/parent_pause.h"
 
-#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
@@ -23,32 +22,6 @@ bool HasOpenMemoryObject(pid_t pid) {
         return fd > STDERR_FILENO &&
                (path.ends_with(" (deleted)") || path.starts_with("/dev/shm/"));
       });
-}
-
-// Whether the process may have a pipe, a socket pair or an event descriptor that clones copy.
-bool HasChannels(pid_t pid) {
-  int channel_count = 0;
-  for (const int fd : ListProcDirectory(pid, "fd").value_or(std::vector<int>())) {
-    const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("/");
-    if (fd > STDERR_FILENO && !path.starts_with('/')) ++channel_count;
-  }
-  return channel_count > 1;  // One is the connection of ff_fork.
-}
-
-// Returns the offsets of the files that are open for reading, by descriptor.
-std::map<int, uint64_t> ReadFileOffsets(pid_t pid) {
-  std::map<int, uint64_t> offsets;
-  for (const int fd : ListProcDirectory(pid, "fd").value_or(std::vector<int>())) {
-    const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("");
-    if (fd == STDOUT_FILENO || fd == STDERR_FILENO || !path.starts_with('/') ||
-        path.starts_with("/dev/")) {
-      continue;
-    }
-    const std::string info = ReadProcFile(pid, absl::StrCat("fdinfo/", fd)).value_or("");
-    if ((ParseNumber(FindField(info, "flags"), 8) & O_ACCMODE) == O_WRONLY) continue;
-    offsets[fd] = ParseNumber(FindField(info, "pos"));
-  }
-  return offsets;
 }
 
 bool HasWritableSharedMemory(pid_t pid) {
@@ -86,13 +59,9 @@ absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
 
 }  // namespace
 
-ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, bool copies_channels,
-                         TimePoint deadline) {
+ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
-  if (!HasWritableSharedMemory(parent.pid) && !(copies_channels && HasChannels(parent.pid))) {
-    initial_offsets_ = ReadFileOffsets(parent.pid);
-    if (initial_offsets_->empty()) return;
-  }
+  if (!HasWritableSharedMemory(parent.pid)) return;
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
     RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });
@@ -108,12 +77,10 @@ absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_
   if (!threads.ok()) {
     // Under another tracer, no thread can be stopped. Threads that stay blocked need no stop.
     const auto initial_counts = ReadBlockedThreads(parent.pid, calling_tid);
-    if (!initial_counts.ok() && !initial_offsets_.has_value()) return threads.status();
+    if (!initial_counts.ok()) return threads.status();
     may_fork_.Notify();
     may_resume_.WaitForNotification();
-    const bool is_unchanged =
-        initial_offsets_ == ReadFileOffsets(parent.pid) ||
-        (initial_counts.ok() && ReadBlockedThreads(parent.pid, calling_tid) == initial_counts);
+    const bool is_unchanged = ReadBlockedThreads(parent.pid, calling_tid) == initial_counts;
     return is_unchanged ? absl::OkStatus() : threads.status();
   }
   FF_RETURN_IF_ERROR((*threads)->TraceCallerSyscalls());

@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMaxExtentCount = 256;
 constexpr size_t kMaxHugeRunCount = 128;
 
-// Extents of one kind that are adjacent or in one mapping. They are mapped or copied together, so
-// that the kernel can merge their mappings as it can in the parent.
+// Adjacent extents of one kind. They are mapped or copied together, so that the kernel can merge
+// their mappings as it can in the parent.
 struct ExtentGroup {
   std::vector<Region> regions;
   uint64_t data_page_count = 0;
@@ -27,9 +27,7 @@ std::vector<ExtentGroup> GroupExtents(const ImageIndex& index,
     const auto mapping =
         std::ranges::lower_bound(mappable_ranges, region.range.GetEnd(), {}, &AddressRange::GetEnd);
     if (mapping == mappable_ranges.end() || mapping->address > region.range.address) continue;
-    if (groups.empty() || previous.kind != region.kind ||
-        (previous.range.GetEnd() != region.range.address &&
-         previous.range.GetEnd() <= mapping->address)) {
+    if (previous.range.GetEnd() != region.range.address || previous.kind != region.kind) {
       groups.emplace_back();
     }
     previous = groups.back().regions.emplace_back(region);

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: an append to a reopened file, last written over an hour ago, fails the attempt although the clone has closed the file.
+# Defect: an append to a reopened file fails the attempt although the clone has closed the file.
 # Expected: the clone succeeds. An append changes no byte that it has read.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
@@ -18,7 +18,7 @@ with flockfork.fork(1, timeout=120, max_attempts=1) as cluster:
     else:
         print(cluster.read_result(1).decode() if cluster.join_clones() else cluster.get_member(1).failure_reason)
 PYTHON
-printf first >input && touch -d yesterday input && sleep 0.2
+printf first >input && sleep 0.2
 actual=$(timeout 240 flockfork run -- /usr/bin/python3 parent.py) || exit 2
 check_equal "result" "first" "$actual"
 exit "$exit_status"
