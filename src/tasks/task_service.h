@@ -36,7 +36,7 @@ class TaskService {
   absl::StatusOr<std::shared_ptr<TaskWorker>> GetWorker(
       const std::shared_ptr<CloneAttempt>& attempt);
 
-  // Returns the number of incomplete standalone queues that have had a fork.
+  // Returns the number of incomplete standalone queues whose forks may still run clones.
   size_t CountUsedQueues();
 
   // Serves Control.ReadTaskDemand.

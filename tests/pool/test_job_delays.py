@@ -46,6 +46,13 @@ def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     assert drain.wait(timeout=60) == 0
 
 
+def test_drain_does_not_wait_for_the_open_queue_of_a_killed_fork(create_pool):
+    pool = create_pool(2)
+    guest = pool.start_guest("standalone_queue", "kill")
+    pool.run_command("kill", guest.stdout.readline().strip())
+    pool.run_command("drain", "host0", timeout_seconds=60)
+
+
 def test_job_waits_for_its_daemon_until_its_queue_timeout(create_pool, tmp_path):
     pool = create_pool(4)
     job, timed_job = create_job(tmp_path / "job"), create_job(tmp_path / "timed_job")
