@@ -10,6 +10,9 @@ Found by a tester (a model), area `review_clients`: `python_map_loses_write_in_e
 identifies the C++ stream by its `type_info`. Clones then compare its pending bytes and its state. The first version found its own copy of
 the object in the search buffer.
 
+A tester (area `review_jobs`) showed that one pass for each stream timed out the fork. The search is now one pass for the virtual table,
+over small mappings and 16 MiB around each C stream. A stream elsewhere, or of a statically linked libstdc++, is missed.
+
 The tester of area `pipelines` found the same loss with h5py and zstandard. HDF5 files are now flushed in the parent and after each task,
 and zstandard's `write` checks its descriptor. Two cases of `test_write_into_the_buffer_of_a_library_fails` failed on the old code.
 

@@ -11,3 +11,6 @@ includes the current directory.
 
 **Test.** `test_module_that_only_the_parent_has_found_is_no_import_error` in `tests/pool/test_python_map_parents.py`. It failed on the old
 code.
+
+**Review.** `python_map_refuses_import_named_like_data_directory` (area `review_jobs`): a missing directory `csv` blocked the standard module. A
+directory without `__init__.py` now counts only if nothing else has that name, and changed directories are listed again.

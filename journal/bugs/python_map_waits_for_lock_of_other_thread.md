@@ -13,3 +13,5 @@ Replacing the methods of held locks would miss queues, futures and stored method
 `SIGRTMAX` in such clones. A native wait that holds the GIL stops the detector too.
 
 **Test.** `test_wait_for_an_absent_thread_fails` in `tests/pool/test_python_map_parents.py`. It timed out on the old code.
+
+**Review.** `python_map_takes_wait_for_signal_as_deadlock` (area `review_jobs`): the detector now pauses while an item has its own signal handler.

@@ -13,7 +13,9 @@ from collections.abc import Iterator
 
 from ._mappings import read_mappings
 
-_MAX_SEARCHED_BYTES = 1 << 30
+_MAX_SEARCHED_BYTES = 256 << 20
+_MAX_DISTANCE_BYTES = 16 << 20
+_VIRTUAL_TABLE_NAME = "_ZTVSt13basic_filebufIcSt11char_traitsIcEE"
 _CHUNK_BYTES = 1 << 20
 # Offsets in std::filebuf: of its FILE, of pbase and pptr, and of the enclosing stream's state.
 _FILE_OFFSET = 104
@@ -32,22 +34,28 @@ def _has_type(memory_fd: int, address: int, name: bytes) -> bool:
     return False
 
 
-def _find_pointers(memory_fd: int, targets: list[int]) -> Iterator[int]:
-    """Searches the smallest mappings first, since static data and small objects are there."""
+def _list_searched_ranges(c_streams: list[int]) -> Iterator[range]:
+    """A stream is in a small mapping, such as static data, or was allocated near its FILE."""
     ranges = [entry.addresses for entry in read_mappings() if entry.permissions == b"rw-p"]
+    for addresses in sorted(ranges, key=len):
+        centers = [stream for stream in c_streams if stream in addresses]
+        if len(addresses) <= _MAX_DISTANCE_BYTES:
+            centers = [addresses.start]
+        for start in addresses[::_CHUNK_BYTES] if centers else ():
+            if any(abs(start - center) <= _MAX_DISTANCE_BYTES for center in centers):
+                yield range(start, min(start + _CHUNK_BYTES, addresses.stop))
+
+
+def _find_pointers(memory_fd: int, ranges: Iterator[range], target: int) -> Iterator[int]:
     searched_bytes = 0
     chunk = mmap.mmap(-1, _CHUNK_BYTES)  # Shared, so that the search does not find its own copies.
-    for addresses in sorted(ranges, key=len):
-        for start in addresses[::_CHUNK_BYTES]:
-            size = min(_CHUNK_BYTES, addresses.stop - start)
-            if (searched_bytes := searched_bytes + size) > _MAX_SEARCHED_BYTES:
-                return
-            with contextlib.suppress(OSError):  # Another thread has unmapped it.
-                size = os.preadv(memory_fd, [memoryview(chunk)[:size]], start)
-                for target in targets:
-                    offset = -1
-                    while (offset := chunk.find(struct.pack("P", target), offset + 1, size)) >= 0:
-                        yield start + offset
+    for addresses in ranges:
+        if (searched_bytes := searched_bytes + len(addresses)) > _MAX_SEARCHED_BYTES:
+            return
+        size = os.preadv(memory_fd, [memoryview(chunk)[: len(addresses)]], addresses.start)
+        offset = -1
+        while (offset := chunk.find(struct.pack("P", target), offset + 1, size)) >= 0:
+            yield addresses.start + offset
 
 
 def find_stream_buffers(c_streams: list[int]) -> dict[int, int]:
@@ -56,11 +64,11 @@ def find_stream_buffers(c_streams: list[int]) -> dict[int, int]:
     if not c_streams:
         return buffers
     with contextlib.suppress(OSError), open("/proc/self/mem", "rb", buffering=0) as memory:
-        for pointer_address in _find_pointers(memory.fileno(), c_streams):
-            address = pointer_address - _FILE_OFFSET
-            for name, offset in _BUFFER_OFFSETS.items():
-                if _has_type(memory.fileno(), address - offset, name):
-                    buffers[ctypes.c_size_t.from_address(pointer_address).value] = address
+        fd, cpp_library = memory.fileno(), ctypes.CDLL("libstdc++.so.6", os.RTLD_NOLOAD)
+        table_address = ctypes.addressof(ctypes.c_char.in_dll(cpp_library, _VIRTUAL_TABLE_NAME))
+        for address in _find_pointers(fd, _list_searched_ranges(c_streams), table_address + 16):
+            if any(_has_type(fd, address - size, name) for name, size in _BUFFER_OFFSETS.items()):
+                buffers[ctypes.c_size_t.from_address(address + _FILE_OFFSET).value] = address
     return buffers
 
 

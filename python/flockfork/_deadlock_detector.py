@@ -26,7 +26,7 @@ def start_deadlock_detector() -> None:
     signal.signal(signal.SIGRTMAX, _raise_deadlock)
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     with contextlib.suppress(RuntimeError):  # The user is at the limit on threads.
-        _thread.start_new_thread(_watch_threads, (_thread.get_ident(),))
+        _thread.start_new_thread(_watch_threads, (_thread.get_ident(), _list_signal_handlers()))
     signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
 
 
@@ -58,7 +58,11 @@ def _read_switch_counts() -> list[list[str]] | None:
     return counts
 
 
-def _watch_threads(main_thread_id: int) -> None:
+def _list_signal_handlers() -> list[object]:
+    return [signal.getsignal(number) for number in range(1, signal.NSIG)]
+
+
+def _watch_threads(main_thread_id: int, inherited_handlers: list[object]) -> None:
     global _is_signal_pending
     previous_counts = None
     while True:
@@ -66,7 +70,8 @@ def _watch_threads(main_thread_id: int) -> None:
         counts = None
         with contextlib.suppress(OSError, ValueError):  # A thread has exited.
             counts = _read_switch_counts()
-        if counts and counts == previous_counts:
+        # An item that has installed a handler may be waiting for its signal.
+        if counts and counts == previous_counts and _list_signal_handlers() == inherited_handlers:
             if _is_signal_pending:  # Native code has resumed its wait.
                 os.write(2, _MESSAGE.encode() + b"\n")
                 os.abort()

@@ -350,7 +350,7 @@ def test_stored_acquire_of_a_multiprocessing_lock_fails(run_script, lock):
 
 def test_wait_for_an_absent_thread_fails(run_script):
     run_script("""
-        import ctypes, queue
+        import ctypes, queue, signal
         lock, requests = threading.Lock(), queue.Queue()
         lock.acquire()
         start_thread(threading.Event().wait)
@@ -365,6 +365,11 @@ def test_wait_for_an_absent_thread_fails(run_script):
             threading.Timer(seconds, requests.put, [7]).start()
             return requests.get()
         assert map_items(wait_for_own_thread, [5]) == [7]
+        def wait_for_signal(seconds):
+            signal.signal(signal.SIGUSR1, lambda *_: lock.release())
+            os.system(f"(sleep {seconds}; kill -USR1 {os.getpid()}) &")
+            return lock.acquire()
+        assert map_items(wait_for_signal, [5]) == [True]
     """)
 
 
@@ -389,7 +394,10 @@ def test_module_that_only_the_parent_has_found_is_no_import_error(run_script):
         for name in ("settings.py", "notes.txt", "old.2.py"):
             open(name, "w").close()
         os.mkdir("tool.d")
+        os.mkdir("colorsys")
         sys.path[0] = os.getcwd()
+        map_items(lambda name:
+            os.system(f"rm -rf {name}") or __import__(name).ONE_THIRD, ["colorsys"])
         for name in ("notes", "old", "tool"):
             with raises(ImportError):
                 map_items(__import__, [name])
