@@ -8,10 +8,11 @@ Found by a tester (a model), area `memory`: `ignored_signal_interrupts_calls.sh`
 
 **First attempt.** Nothing was built. A leader that unblocks it would run any handler that the program installs later.
 
-**Fix, for epoll only.** `libflockfork` exports `epoll_wait` and `epoll_pwait`, which in a clone wait in `poll`. The
-kernel restarts that call unless a handler has run. A tester (a model) of area `review_state` showed that each event then
-wakes all waiting threads, so this applies only if the clone ignores a signal other than `SIGPIPE`, `SIGHUP` and the like
-at its first wait. A call that was blocked at the fork is not covered.
+**Fix, for epoll only.** `libflockfork` exports `epoll_wait` and `epoll_pwait`, which in a clone block the ignored signals
+during the wait. That covers signals that were also ignored at the clone's first wait, other than `SIGPIPE`, `SIGHUP`
+and the like, so that most programs pay nothing. A call that was blocked at the fork is not covered. The first version
+waited in `poll`, which the kernel restarts. A tester (a model) of area `review_state` showed that each event then woke
+all waiting threads.
 
 A leader that unblocks the ignored signals and forwards them from `sigtimedwait` would cover every call. It was not
 built: once the program blocks such a signal in order to wait for it, the kernel would discard it, or with the default

@@ -1,73 +1,69 @@
 // epoll_wait(2) for clones. Their leader thread blocks all signals, so the kernel queues even an
-// ignored signal for the process, and wakes a thread. epoll_wait would then fail with EINTR, while
-// the kernel restarts poll(2) unless a handler has run.
-#include <poll.h>
+// ignored signal for the process, and wakes a thread that does not block it. epoll_wait would then
+// fail with EINTR, so it blocks such signals.
 #include <sys/epoll.h>
 
+#include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <cstdint>
 
 #include "base/next_definition.h"
 #include "guest/cluster_handle.h"
-#include "guest/deadline.h"
-
-// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
-extern "C" [[gnu::visibility("default")]] int epoll_wait(int fd, epoll_event* events, int capacity,
-                                                         int timeout_ms);
-extern "C" [[gnu::visibility("default")]] int epoll_pwait(int fd, epoll_event* events, int capacity,
-                                                          int timeout_ms, const sigset_t* mask);
 
 namespace flockfork::guest {
 namespace {
 
-// A wait in poll(2) is slower, and each event wakes all its threads. So it is used only if the
-// clone ignores, at its first wait, a signal other than those that shells and runtimes ignore.
-bool ExpectsIgnoredSignals() {
+// Returns those of the signals that are ignored now. Bit N - 1 stands for signal N.
+uint64_t SelectIgnoredSignals(uint64_t signal_bits) {
+  // Shells and runtimes ignore these, and hardly anything sends one to a clone's process.
   constexpr int kCustomarySignals[] = {SIGHUP,  SIGINT,  SIGQUIT, SIGPIPE, SIGCHLD,
                                        SIGTSTP, SIGTTIN, SIGTTOU, SIGXFSZ};
-  static std::atomic<int> cached_result = -1;
-  if (cached_result < 0) {
-    bool is_any_ignored = false;
-    for (int number = 1; number < NSIG; ++number) {
-      struct sigaction action {};
-      is_any_ignored |= std::ranges::count(kCustomarySignals, number) == 0 &&
-                        sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+  uint64_t ignored_bits = 0;
+  for (int number = 1; number < NSIG; ++number) {
+    const uint64_t bit = uint64_t{1} << (number - 1);
+    struct sigaction action {};
+    if ((signal_bits & bit) != 0 && std::ranges::count(kCustomarySignals, number) == 0 &&
+        sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN) {
+      ignored_bits |= bit;
     }
-    cached_result = is_any_ignored ? 1 : 0;
   }
-  return cached_result == 1;
+  return ignored_bits;
 }
 
-// `read_events(timeout_ms)` is the C library's function. `mask` is that of epoll_pwait, or null.
-int WaitForEvents(int fd, int timeout_ms, const sigset_t* mask, auto read_events) {
-  if (GetCloneDepth() == 0 || timeout_ms == 0 || !ExpectsIgnoredSignals()) {
-    return read_events(timeout_ms);
+// Sets `wait_mask` to `mask`, or if that is null to the thread's, plus the signals that the clone
+// ignores now and ignored at its first wait. Returns false if there is none.
+bool AddIgnoredSignals(const sigset_t* mask, sigset_t& wait_mask) {
+  static std::atomic<uint64_t> candidate_bits = UINT64_MAX;
+  if (GetCloneDepth() == 0 || candidate_bits == 0) return false;
+  const uint64_t ignored_bits = SelectIgnoredSignals(candidate_bits);
+  if (candidate_bits == UINT64_MAX) candidate_bits = ignored_bits;
+  pthread_sigmask(SIG_BLOCK, nullptr, &wait_mask);
+  if (mask != nullptr) wait_mask = *mask;
+  for (int number = 1; number < NSIG; ++number) {
+    if ((ignored_bits >> (number - 1) & 1) != 0) sigaddset(&wait_mask, number);
   }
-  const Deadline deadline = Deadline(timeout_ms).Extend(/*extra_ms=*/1);  // It rounds down.
-  for (int remaining_ms = timeout_ms;; remaining_ms = deadline.GetRemainingMilliseconds()) {
-    if (const int result = read_events(0); result != 0 || remaining_ms == 0) return result;
-    pollfd entry{.fd = fd, .events = POLLIN};
-    const timespec timeout{remaining_ms / 1000, int64_t{remaining_ms % 1000} * 1'000'000};
-    const int result = mask == nullptr
-                           ? poll(&entry, 1, remaining_ms)
-                           : ppoll(&entry, 1, remaining_ms < 0 ? nullptr : &timeout, mask);
-    if (result <= 0) return result;
-  }
+  return ignored_bits != 0;
 }
 
 }  // namespace
 }  // namespace flockfork::guest
 
-int epoll_wait(int fd, epoll_event* events, int capacity, int timeout_ms) {
-  return flockfork::guest::WaitForEvents(fd, timeout_ms, nullptr, [&](int call_timeout_ms) {
-    return flockfork::GetNextDefinition<epoll_wait>("epoll_wait")(fd, events, capacity,
-                                                                  call_timeout_ms);
-  });
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" [[gnu::visibility("default")]] int epoll_pwait(int fd, epoll_event* events, int capacity,
+                                                          int timeout_ms, const sigset_t* mask) {
+  sigset_t wait_mask{};
+  if (flockfork::guest::AddIgnoredSignals(mask, wait_mask)) mask = &wait_mask;
+  return flockfork::GetNextDefinition<epoll_pwait>("epoll_pwait")(fd, events, capacity, timeout_ms,
+                                                                  mask);
 }
 
-int epoll_pwait(int fd, epoll_event* events, int capacity, int timeout_ms, const sigset_t* mask) {
-  return flockfork::guest::WaitForEvents(fd, timeout_ms, mask, [&](int call_timeout_ms) {
+extern "C" [[gnu::visibility("default")]] int epoll_wait(int fd, epoll_event* events, int capacity,
+                                                         int timeout_ms) {
+  if (sigset_t wait_mask{}; flockfork::guest::AddIgnoredSignals(nullptr, wait_mask)) {
     return flockfork::GetNextDefinition<epoll_pwait>("epoll_pwait")(fd, events, capacity,
-                                                                    call_timeout_ms, mask);
-  });
+                                                                    timeout_ms, &wait_mask);
+  }
+  return flockfork::GetNextDefinition<epoll_wait>("epoll_wait")(fd, events, capacity, timeout_ms);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
