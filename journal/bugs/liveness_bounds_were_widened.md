@@ -17,7 +17,7 @@ all on the relay.
 had frames to forward. The only helper therefore never sent anything, and three removed hosts waited 18 s for the stream to end.
 
 **Fix.** Both bounds are restored. Among over four hosts a verdict now lasts at most 5 s beyond its symptom, so a bad link is tried as a relay more often. The
-"after" column also includes [the limit on repairs](fault_replies_overflow_saturated_link.md), which alone left the first seed above its bound.
+"after" column also includes the first version of [the limit on repairs](fault_replies_overflow_saturated_link.md), which alone left the first seed above its bound.
 
 **Test.** `RandomScheduleTest` has the original bounds, and `LargeGroupScheduleTest` has three seeds with 64 clones, among them 8000052.
 The other two seeds above take too long for the test suite.

@@ -68,6 +68,18 @@ TEST(OverloadTest, FaultRepliesAloneLowerTheRateOnASaturatedLink) {
   EXPECT_LE(figures.server_sent_copies, 2);
 }
 
+TEST(OverloadTest, RepairsAfterTheStartDoNotCollapseTheRateOfManyRelays) {
+  Scenario scenario{
+      .clone_count = 64, .image_mib = 6, .workload = Workload::kSequential, .timeout = 12s};
+  scenario.simulation.has_multicast = false;
+  scenario.simulation.link = {.bytes_per_second = 45e6 / 8,
+                              .min_queue_bytes = 256 << 10,
+                              .is_queue_charged_to_sender = true};
+  const Figures figures = RunScenario(scenario);
+  EXPECT_TRUE(figures.is_finished);
+  EXPECT_LE(figures.total_sent_copies, 2 * 64);
+}
+
 TEST(OverloadTest, CatchUpDoesNotOverflowTheLinkOfAHostThatHasRejoined) {
   Scenario scenario{.clone_count = 6, .image_mib = 192, .workload = Workload::kSequential};
   scenario.simulation.link = {.bytes_per_second = 25e6, .queue_limit = 200ms, .delay = 1500us};

@@ -348,14 +348,18 @@ void FlowController::CheckRepairLoad(TimePoint now) {
   // Random loss causes repairs too, but no queue.
   const Duration queue_delay =
       FindMedian(members_, [](const auto& entry) { return entry.second.queue_delay; });
-  if (std::exchange(load_repair_bytes_, 0) > std::max(frame_bytes, kRateSampleBytes) &&
-      queue_delay > 2 * rate_controller_.GetDelayTarget()) {
-    const double rate =
-        static_cast<double>(FindMedian(arrived_bytes, [](uint64_t bytes) { return bytes; })) /
-        ToSeconds(duration);
-    rate_controller_.LimitCapacity(rate);
-    majority_rate_ = std::min(majority_rate_, GetRate());
+  const uint64_t repair_bytes = std::exchange(load_repair_bytes_, 0);
+  // Only new frames measure the queue, so without them its value is outdated.
+  if (frame_bytes == 0 || repair_bytes <= std::max(frame_bytes, kRateSampleBytes) ||
+      queue_delay <= rate_controller_.GetDelayTarget() / 2) {
+    return;
   }
+  // Repairs for single members take the sender's rate, but do not arrive at the others.
+  const uint64_t max_bytes =
+      std::max(FindMedian(arrived_bytes, [](uint64_t bytes) { return bytes; }),
+               (frame_bytes + repair_bytes) / 2);
+  rate_controller_.LimitCapacity(static_cast<double>(max_bytes) / ToSeconds(duration));
+  majority_rate_ = std::min(majority_rate_, GetRate());
 }
 
 Duration FlowController::ComputeWindowDelay(const MemberProgress& member, Duration elapsed_time,
