@@ -6,6 +6,6 @@
 
 **Cause.** CLI11 parses integers with base 0.
 
-**Fix.** Leading zeros are removed first.
+**Fix.** Leading zeros are removed first, from every integer argument of the command.
 
 **Test.** An assertion about `logs` in `tests/pool/test_job_commands.py`. It was not run on the old code.

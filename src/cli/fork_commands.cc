@@ -185,11 +185,7 @@ void AddOutputCommands(CLI::App& app) {
                       [](const AdminClient& client, const ForkArguments& arguments) {
                         return PrintLogs(client, arguments.fork_id, arguments.clone_id);
                       })
-      .add_option("CLONE_ID", values->clone_id, "Default: all clones")
-      ->transform([](std::string text) {  // CLI11 reads a leading zero as an octal prefix.
-        while (text.size() > 1 && text.front() == '0') text.erase(0, 1);
-        return text;
-      });
+      .add_option("CLONE_ID", values->clone_id, "Default: all clones");
   builder.AddForkCommand("report", "Write a fork's timeline as one HTML file", WriteReport)
       .add_option("--output", values->output_path,
                   "Default: standard output, or fork-FORK_ID.html if that is a terminal")

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <exception>
 #include <iostream>
 
@@ -7,6 +9,20 @@
 
 namespace flockfork {
 namespace {
+
+// CLI11 reads a leading zero as an octal prefix.
+void ParseIntegersAsDecimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (!type_name.starts_with("INT") && !type_name.starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{}))
+    ParseIntegersAsDecimal(*subcommand);
+}
 
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Forks a running process onto many hosts.", "flockfork");
@@ -20,6 +36,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddLocalCommands(app);
   AddDeploymentCommands(app);
   AddDoctorCommand(app);
+  ParseIntegersAsDecimal(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -164,7 +164,8 @@ absl::Status CertificateAuthority::IssueCertificate(
   return WriteCertificate(output_directory / kAuthorityCertificateName, certificate_);
 }
 
-absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now) {
+absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now,
+                               const std::string& address) {
   FF_ASSIGN_OR_RETURN(const Credentials host, ReadCredentials(tls.key_path, tls.certificate_path));
   const std::shared_ptr<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
   const std::shared_ptr<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
@@ -173,6 +174,8 @@ absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_
     return MakeOpenSslError("cannot load " + tls.ca_path.string());
   }
   X509_STORE_CTX_set_time(context.get(), 0, std::time(nullptr) + time_from_now / 1s);
+  if (!address.empty())
+    X509_VERIFY_PARAM_set1_ip_asc(X509_STORE_CTX_get0_param(context.get()), address.c_str());
   if (X509_verify_cert(context.get()) == 1) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "%s does not verify against %s: %s", tls.certificate_path.string(), tls.ca_path.string(),

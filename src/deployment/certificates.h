@@ -37,7 +37,8 @@ class CertificateAuthority {
 };
 
 // Checks that the key in `tls` belongs to its certificate, and that the certificate is signed by
-// its authority and will be valid `time_from_now`.
-absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now);
+// its authority and will be valid `time_from_now`. It must name `address` unless that is empty.
+absl::Status VerifyCertificate(const DaemonConfig::Tls& tls, Duration time_from_now,
+                               const std::string& address = "");
 
 }  // namespace flockfork

@@ -139,10 +139,25 @@ class MemberLauncher {
     if (can_continue && report_.is_current) return StartPlan{};
     FF_RETURN_IF_ERROR(leader.CommitBarrier());
     if (can_continue && report_.rollback_evidence.empty()) return StartPlan{};
+    if (IsRemovedFromCluster()) {
+      return absl::FailedPreconditionError(
+          "the other members have removed this one from etcd_endpoints; add it there again, or "
+          "disable flockfork-store on this host");
+    }
     files_.DiscardData();
     spdlog::warn("asking the other members to replace this one");
     FF_ASSIGN_OR_RETURN(const std::string members, leader.ReplaceMember(initial_log_->member_id));
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
+  }
+
+  // The others would compare their logs without a member that they do not know.
+  bool IsRemovedFromCluster() const {
+    if (initial_log_->member_id == 0) return false;
+    const size_t count =
+        std::ranges::count_if(reporter_.FetchEachReport(), [&](const auto& report) {
+          return report.ok() && report->member_count < cluster_.members.size();
+        });
+    return count > cluster_.members.size() / 2;
   }
 
   // Returns the entry from which this member's log is current.

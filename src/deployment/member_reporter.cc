@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry,
                                    is_restored_snapshot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
-                                   init_revision, init_term, cluster_token)
+                                   init_revision, init_term, cluster_token, member_count)
 
 namespace {
 
@@ -41,6 +41,7 @@ absl::Status RequestKillAtEndOfFile(int pipe_fd) {
 void MemberReporter::PublishReport(MemberReport report) {
   const absl::MutexLock lock(&mutex_);
   report_ = std::move(report);
+  report_.member_count = cluster_.members.size();
   if (server_thread_.joinable()) return;
   server_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     https_.ServeRequests(listener_.Get(), std::bind_front(&MemberReporter::GetBody, this),

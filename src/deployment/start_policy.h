@@ -24,6 +24,8 @@ struct MemberReport {
   int64_t init_revision = 0;  // Of the member's snapshot; 0 if it had no data.
   uint64_t init_term = 0;     // Of its last entry; 0 if the data is a restored snapshot.
   std::string cluster_token;  // Empty until the member has started etcd.
+
+  size_t member_count = 0;  // In its etcd_endpoints.
 };
 
 LogPosition FindNewestEntry(std::span<const MemberReport> reports, uint64_t cluster_id);

@@ -70,6 +70,10 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
       DiagnoseCloneLimits(config.GetAdminSocketPath()),
   };
   if (const absl::StatusOr<EtcdCluster> cluster = EtcdCluster::Create(config); cluster.ok()) {
+    // Only etcd verifies addresses.
+    diagnoses.push_back({"address in the certificate",
+                         VerifyCertificate(config.tls, /*time_from_now=*/0s, config.address),
+                         certificate_remedy});
     for (const EtcdMember& member : cluster->members) {
       const EtcdEndpoint endpoint = member.GetReportEndpoint();
       diagnoses.push_back({absl::StrCat("etcd report port ", endpoint.address, ":", endpoint.port),

@@ -68,6 +68,15 @@ def test_authority_without_its_key_is_not_replaced(cli, tmp_path):
     assert (tmp_path / "ca.crt").read_text() == certificate
 
 
+def test_doctor_rejects_a_members_certificate_for_another_address(create_pool):
+    pool = create_pool("010", network_only=True)
+    assert (pool.directory / "host9").exists()  # The number is not octal.
+    assert "IP address mismatch" not in run_doctor(pool, "store0").stdout
+    for name in ("host.crt", "host.key"):
+        shutil.copy(pool.directory / "store1" / name, pool.directory / "store0")
+    assert "IP address mismatch" in run_doctor(pool, "store0").stdout
+
+
 def test_doctor_names_each_failure_and_its_remedy(create_pool, tmp_path):
     pool = create_pool(1)
     healthy = run_doctor(pool, "host0")

@@ -312,6 +312,28 @@ def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
     assert all(member["peerURLs"] == [f"https://{member['name']}:2380"] for member in members)
 
 
+def test_member_that_the_operator_has_removed_does_not_add_itself(create_pool):
+    pool = create_pool(3, network_only=True)
+    hosts = ["host0", "host1", "host2"]
+    start_members(pool, hosts, hosts, is_new_cluster=True)
+    wait_until(lambda: pool.run_etcdctl("host2", "put", "key", "confirmed", check=False))
+    (row,) = json.loads(pool.run_etcdctl("host2", "endpoint", "status", "--write-out=json"))
+    power_off(pool, ["host2"])
+    remove = ("member", "remove", f"{row['Status']['header']['member_id']:x}")
+
+    def remove_member():
+        pool.run_etcdctl("host0", *remove, "--command-timeout=2s", check=False)
+        return len(pool.run_etcdctl("host0", "member", "list", check=False).splitlines()) == 2
+
+    wait_until(remove_member)
+    power_off(pool, hosts[:2])
+    start_members(pool, hosts[:2], hosts[:2])
+    assert read_key(pool, "host0") == "confirmed"
+    start_members(pool, hosts, ["host2"])
+    wait_until(lambda: "have removed this one" in pool.read_daemon_log("host2"))
+    assert len(pool.run_etcdctl("host0", "member", "list").splitlines()) == 2
+
+
 def start_member_of_0_4_0(pool, store):
     """Runs etcd as `store run` of 0.4.0 does: with no report port, position or address file."""
     address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[store]
