@@ -14,7 +14,12 @@ mismatches with a majority it marks the data and kills etcd, and the next start 
 | `--experimental-initial-corrupt-check` | Rejected: it compares nothing once the others have compacted that revision, which takes a minute, and a healthy member also exits beside a damaged one |
 | `--experimental-corrupt-check-time` | Rejected: its alarm stops the whole cluster |
 
-**Remaining.** Until the check, the member answers with the damaged record: `damaged_member_answers_until_hash_check`.
+A reviewer (a model) showed two cases that the first version never detected, because the others refused to hash the member's revision:
+`idle_pool_never_detects_damaged_member.sh`, where it is compacted, and `damaged_member_that_is_ahead_loses_commits.sh`, where a transaction
+has succeeded only on the damaged member. The check now compares the revisions of linearizable reads first, and omits an equal revision from
+the request. `test_running_member_with_a_changed_value_stops` failed on the first version.
+
+**Remaining.** Until the check, the member answers with the damaged record, and can confirm a write that the others refuse: `damaged_member_answers_until_hash_check`.
 Preventing that needs each read to go to two members. The cost of the fix is a scan of the database for each check.
 
 **Test.** The first case of `test_member_with_a_changed_value_is_replaced`. It failed on the old code.

@@ -202,6 +202,26 @@ def test_member_with_a_changed_value_is_replaced(create_pool, damaged_value):
     assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
 
 
+@pytest.mark.parametrize("state", ["compacted", "ahead", "behind"])
+def test_running_member_with_a_changed_value_stops(create_pool, tmp_path, state):
+    pool = create_pool(1)
+    pool.inject_fault("host0", "kill")
+    wait_until(lambda: "found 0 leases" in pool.run_etcdctl("store1", "lease", "list"))
+    response = json.loads(pool.run_etcdctl("store1", "put", "key", "confirmed", "-w", "json"))
+    pool.run_etcdctl("store1", "compact", "--physical", response["header"]["revision"])
+    pool.run_etcdctl("store1", "defrag")
+    with open(pool.get_data_directory("store1") / "etcd/member/snap/db", "r+b") as file:
+        os.pwrite(file.fileno(), b"corrupted", file.read().index(b"confirmed"))
+    if state != "compacted":
+        value = "corrupted" if state == "ahead" else "confirmed"
+        (tmp_path / "request").write_text(f'value("key") = "{value}"\n\nput other 1\n\n\n')
+        with open(tmp_path / "request") as request:
+            pool.run_etcdctl("store0", "txn", stdin=request, check=False)
+    wait_until(lambda: "differs from the majority" in pool.read_daemon_log("store1"))
+    wait_until(lambda: not pool.get_daemon_pid("store1"))
+    assert [read_key(pool, store) for store in ("store0", "store2")] == ["confirmed"] * 2
+
+
 def test_members_start_once_their_disks_are_mounted(create_pool):
     pool = create_pool(1)
     pool.run_etcdctl("store0", "put", "key", "confirmed")
