@@ -24,3 +24,9 @@ exist, so counting them refuses valid jobs.
 
 **Test.** `test_directories_and_programs_of_tasks_must_equal_the_parents`. Seen to fail on the old code. The remainder
 is `task_misses_file_that_it_tests_with_lstat`.
+
+A tester (a model) found two regressions. In `python_script_without_suffix_needs_shared_directory`, Python's test for its
+script's directory failed the job. That directory, and those with shared libraries, are now exempt. Asking the interpreter in
+`stat` could deadlock, since SQLite calls it with its own lock held. In `nftw_in_task_differs_for_trailing_slash`, the
+root kept its slashes. Tests: `test_directory_of_a_python_script_need_not_exist_for_tasks` and
+`test_nftw_removes_trailing_slashes_in_a_task`.

@@ -176,6 +176,7 @@ def check_job_with_local_indexes(pool, job, expected_error):
         ("ctypes.CDLL('index/library')", "echo >>copy/library", "differs"),
         ("sys.path.insert(0, 'index'); import colorsys", "rm copy/data", None),
         ("sys.path.insert(0, 'index'); import colorsys", "rm -r copy; >parent/copy/a.py", None),
+        ("os.path.isdir('index')", "rm -r copy; >parent/copy/liba.so.1", None),
         ("os.listdir('index'); os.system('index/program; busybox cat index/d*')", "true", None),
     ],
 )
@@ -297,3 +298,18 @@ def test_hisat2_reads_gzip_input_with_fork_in(shared_pool, tmp_path, index_direc
     ]
     job.run_map(shared_pool, "--fork-in=hisat2-align*")
     assert [line for line in job.read_output_lines() if line[0] != "@"] == expected_records
+
+
+def test_directory_of_a_python_script_need_not_exist_for_tasks(shared_pool, tmp_path):
+    clone_directory, parent_directory = create_local_indexes(tmp_path)
+    clone_directory.rmdir()
+    script = "import os, sys; open(sys.argv[1]).read(); os.path.isdir('index')"
+    (parent_directory / "tool").write_text(script)
+    job = MapJob(tmp_path, [sys.executable, "parent/copy/tool", "{}"], (READS[0][:2],))
+    check_job_with_local_indexes(shared_pool, job, None)
+
+
+def test_nftw_removes_trailing_slashes_in_a_task(shared_pool, tmp_path):
+    statement = """visit = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(b'.'.__eq__)
+assert ctypes.CDLL(None).nftw(b'.//', visit, 8, 0) == 1"""
+    create_job(tmp_path, statement, "import ctypes").run_map(shared_pool)

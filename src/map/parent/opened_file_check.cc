@@ -70,8 +70,18 @@ bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
     return false;
   }
   for (const auto& [hash, entry] : HashDirectoryEntries(parent_path)) {
-    // Python tests each directory of its search path.
+    // Python and the dynamic linker test each directory of their search paths.
+    if (absl::StrContains(entry.path().filename().native() + ".", ".so.")) return false;
     if (entry.path().extension() == ".py" || entry.path().extension() == ".dist-info") return false;
+  }
+  // Python's search path starts with the directory of its script.
+  const auto script = std::ranges::find_if(
+      parent.arguments, [](const std::string& argument) { return !argument.starts_with('-'); });
+  if (parent.executable_name.starts_with("python") && script != parent.arguments.end() &&
+      canonical(parent.LocateFile(*script), error)
+          .native()
+          .starts_with((canonical(parent_path, error) / "").native())) {
+    return false;
   }
   const std::string relative_path = (parent.working_directory / path)
                                         .lexically_normal()

@@ -241,7 +241,9 @@ int InterposeWalkTree(const char* path, TreeVisitor* visit, int max_fd_count, in
   if ((flags & ~(FTW_DEPTH | FTW_PHYS)) != 0 || !(logs_listings || IsDelegating()))
     return next_nftw(path, visit, max_fd_count, flags);
   std::set<std::pair<dev_t, ino_t>> visited_directories;
-  return VisitTree(path, visit, flags, /*level=*/0, visited_directories);
+  std::string root_path = path;
+  while (root_path.size() > 1 && root_path.ends_with('/')) root_path.pop_back();
+  return VisitTree(root_path, visit, flags, /*level=*/0, visited_directories);
 }
 
 }  // namespace flockfork
