@@ -15,3 +15,6 @@ possible sender. So does
 a timer or a child, since a reviewer (a model) showed a regression with `receive_with_alarm_fails_as_deadlock`.
 
 **Test.** `test_receives_of_orphans_fail_only_if_no_thread_can_send`. Seen to fail on the old code.
+
+The reviewer's `cancelled_receive_counts_as_deadlock` showed a second regression: a cancelled call still counted as waiting
+for 250 ms. The probe now checks each connection. `test_cancelled_receive_is_no_part_of_a_deadlock` failed without that.

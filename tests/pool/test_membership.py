@@ -229,3 +229,7 @@ os.mkdir("received")
 def test_exited_clone_that_serves_a_nested_fork_is_no_sender(shared_pool, tmp_path):
     command = ["run", "--", sys.executable, "-c", EXITED_NESTED_PARENT]
     assert shared_pool.run_command(*command, cwd=tmp_path).stdout == "EHOSTDOWN\n"
+
+
+def test_cancelled_receive_is_no_part_of_a_deadlock(shared_pool):
+    shared_pool.run_command("wait", shared_pool.run_guest("cancelled_receiver").stdout.strip())

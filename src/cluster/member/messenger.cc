@@ -208,14 +208,16 @@ uint64_t Messenger::AnswerProbe(uint64_t deadlocked_activity_count) {
   const absl::MutexLock lock(&mailbox_mutex_);
   // A wait that is divided into calls has short gaps.
   const auto has_receiver = [this]() ABSL_SHARED_LOCKS_REQUIRED(mailbox_mutex_) {
-    return receiver_count_ > 0;
+    return !receiver_limits_.empty();
   };
   if (!mailbox_changed_.WaitUntil(mailbox_mutex_, Clock::now() + 20ms, has_receiver) ||
       is_delivering_ || mailbox_.PeekMessage() != nullptr) {
     return 0;
   }
-  const auto switch_count = CountIdleThreadSwitches(receiver_pid_, receiver_count_);
-  if (!switch_count) return 0;
+  const auto switch_count = CountIdleThreadSwitches(receiver_pid_, receiver_limits_.size());
+  // A cancelled call lingers, and another thread would be taken for its caller.
+  const auto is_abandoned = [](const WaitLimit* limit) { return limit->is_abandoned(); };
+  if (!switch_count || std::ranges::any_of(receiver_limits_, is_abandoned)) return 0;
   if (activity_count_ + *switch_count == deadlocked_activity_count) {
     deadlocked_activity_count_ = activity_count_;
     mailbox_changed_.NotifyAll();
@@ -255,9 +257,9 @@ absl::Status Messenger::WaitForMessage(const WaitLimit& limit, const Receiver& r
     return deadlocked_activity_count_ == activity_count_ || !has_sender();
   };
   receiver_pid_ = receiver.pid;
-  receiver_count_ += receiver.waits_without_limit;
+  if (receiver.waits_without_limit) receiver_limits_.insert(&limit);
   absl::Status arrival = limit.WaitUntil(mailbox_changed_, mailbox_mutex_, is_decided);
-  receiver_count_ -= receiver.waits_without_limit;
+  receiver_limits_.erase(&limit);
   if (arrival.ok() && mailbox_.PeekMessage() == nullptr) {
     ++activity_count_;
     return MakeGuestError(EHOSTDOWN,

@@ -4,6 +4,7 @@
 #include <absl/synchronization/mutex.h>
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/condition_variable.h"
@@ -109,7 +110,7 @@ class Messenger {
 
   // Of the calls that wait without a limit.
   pid_t receiver_pid_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
-  size_t receiver_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
+  std::set<const WaitLimit*> receiver_limits_ ABSL_GUARDED_BY(mailbox_mutex_);
   // Grows with each message and each wait that has failed.
   uint64_t activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 1;
   uint64_t deadlocked_activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
