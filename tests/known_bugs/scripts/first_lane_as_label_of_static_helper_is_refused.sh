@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: with lanes, a wrapper is refused if a static or "env -i" helper gets the input's path only as text, as in "busybox echo aligning PATH". No helper opens it. 166a45f was right.
+# Defect: with lanes, a wrapper is refused if a static or "env -i" helper gets the input's path only as text, as in "busybox echo aligning PATH". No helper opens it.
 # Expected: status 0, as with one lane (MAP-2). The control has one lane.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
