@@ -1,5 +1,9 @@
 """Short seeded episodes of the promise check."""
 
+import shutil
+import tempfile
+from pathlib import Path
+
 import pytest
 
 from promises.history import DEFAULT_SLACK_SECONDS, History, read_events
@@ -13,8 +17,12 @@ def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides
     # Other tests load the machine, and the suite cannot wait for the periodic disk audit.
     sizes |= {"slack_seconds": DEFAULT_SLACK_SECONDS, "accelerates_disk_audit": True}
     options = LocalOptions(transport, max_image_mib=max_image_mib, **(sizes | overrides))
-    with start_local_check(options) as check:
-        history = check.run_episode(f"1-{transport}", profile, tmp_path)
+    # Guests of other users could not reach a history in tmp_path.
+    with start_local_check(options) as check, tempfile.TemporaryDirectory() as directory:
+        try:
+            history = check.run_episode(f"1-{transport}", profile, Path(directory))
+        finally:
+            shutil.copytree(directory, tmp_path, dirs_exist_ok=True)
     violations = [str(violation) for violation in find_violations(history)]
     assert not violations, "\n".join([f"history and logs: {tmp_path}", *violations])
     return count_coverage(history)

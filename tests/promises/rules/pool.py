@@ -1,6 +1,7 @@
 """The rules that concern whole jobs or the pool, and not one fork."""
 
 import math
+import os
 import signal
 from collections.abc import Iterator
 
@@ -32,6 +33,7 @@ def check_forks_end(history: History) -> Iterator[object]:
 def check_parents_survive(history: History) -> Iterator[object]:
     """A parent that called ff_fork ends normally or by a planned SIGKILL, never by a crash."""
     yield from history.find_events("workload_error")
+    yield from history.find_events("job_exit", status=os.EX_IOERR)  # It could record nothing.
     started_jobs = {event["job"] for event in history.find_events("fork_call")}
     for job_exit in history.find_events("job_exit"):
         if job_exit["job"] in started_jobs and job_exit["status"] != 0:
