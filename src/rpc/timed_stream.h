@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <any>
 #include <functional>
 #include <memory>
 #include <stop_token>
@@ -24,7 +25,8 @@ class TimedStream {
   TimedStream(Stub stub,
               std::unique_ptr<Call> (Stub::*prepare)(grpc::ClientContext*, grpc::CompletionQueue*),
               const std::stop_token& stop_token = {})
-      : call_((stub.*prepare)(&context_, &queue_)),
+      : stub_(stub),
+        call_((stub.*prepare)(&context_, &queue_)),
         cancel_on_stop_(stop_token, [this] { context_.TryCancel(); }) {
     // A corked start completes no operation: the headers travel with the first write.
     context_.set_initial_metadata_corked(true);
@@ -83,6 +85,9 @@ class TimedStream {
     return false;
   }
 
+  // Releases the channel after its last use. `context_` does so too, but inside gRPC, where
+  // ThreadSanitizer cannot see that this precedes the channel's deletion.
+  std::any stub_;
   grpc::CompletionQueue queue_;
   grpc::ClientContext context_;
   std::unique_ptr<Call> call_;
