@@ -21,3 +21,6 @@ had frames to forward. The only helper therefore never sent anything, and three 
 
 **Test.** `RandomScheduleTest` has the original bounds, and `LargeGroupScheduleTest` has three seeds with 64 clones, among them 8000052.
 The other two seeds above take too long for the test suite.
+
+A second run found two more violations in 84 seeds with 64 clones (8200028, 8200047). Both pass since the limit on repairs was corrected. On the final code,
+855 new seeds from 9200000, and 64 with 64 clones from 8400000 and 8500000, broke no bound. That is too few to exclude violations with 64 clones.

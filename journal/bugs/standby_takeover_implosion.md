@@ -46,3 +46,6 @@ Every clone verified every word. The bounds are 4 images for a server and 2 for 
 | restarts | multicast | cached | 15 | 2.16 | 0.04 |
 | restarts | relay | cold | 26 | 2.93 | 1.09 |
 | restarts | relay | cached | 16 | 1.81 | 0.6 |
+
+A second run of the matrix, after the last change to flow control, had at most 3.11 and 1.31 images. Its restarts on the relay with cached hosts took 83 s, for an
+unknown reason; three repetitions took 12 to 19 s. `test_64_clones_cause_no_implosion` runs two cases. With 0.4.0 both fail, at 27 and 24 images.
