@@ -21,3 +21,9 @@ off unaware of an opening.
 **Cost.** A second write for each member but the last, if its call has a timeout, as all of Python's do. The first
 arrival at a barrier waits at least 200 ms, so that a last member with timeout 0 still passes. `MemberRecord` has a new
 field. A member that polls must call again before the barrier can open.
+
+A reviewer (a model) found two gaps, both now tested in the same file. With `restarted_clone_keeps_arrival_after_timeout`,
+a timeout in the first phase left the arrival of an earlier attempt, so such a call skips that phase. With
+`python_barrier_timeout_hides_arrival`, Python raised the timeout although the withdrawal had failed.
+`test_call_counts_only_if_it_succeeds` then failed once: the withdrawing call timed out while the daemon was still ending the
+abandoned poll before it. It now waits for that one.

@@ -21,3 +21,6 @@ host as a cause of failure, and nothing tells a stopped daemon from a lost host,
 
 `test_loss_of_submitting_host_fails_job` relied on the 15 s. A job cannot tell a daemon that never returns from a slow
 restart, so that test now sets a queue timeout of 15 s.
+
+A reviewer (a model) showed a regression with `queued_fork_with_changed_library_retries_forever`: starts also time out if
+the snapshot cannot read a changed file. Such an error now ends the fork (`test_queued_fork_fails_once_its_image_cannot_be_read`).

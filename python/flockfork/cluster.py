@@ -158,7 +158,12 @@ class Cluster:
             wait_interruptibly(poll, timeout, keep_result=self._unreported_barriers.append)
         except BaseException as error:
             # Withdraws the arrival, unless the barrier has opened meanwhile.
-            if self._unreported_barriers or library.ff_wait_barrier(self.handle, 0) != 0:
+            if self._unreported_barriers:
+                raise
+            result = library.ff_wait_barrier(self.handle, 0)
+            if isinstance(error, TimeoutError):
+                check_result(result)  # A timeout says that the arrival is withdrawn.
+            if result != 0:
                 raise
             if not isinstance(error, FlockforkError):
                 self._unreported_barriers.append(0)

@@ -1,5 +1,6 @@
 /* Checks how a standalone queue treats its forks.
- * Usage: standalone_queue late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|kill */
+ * Usage: standalone_queue
+ * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -90,6 +91,16 @@ static void end_redundant_run(void) {
   puts(ff_get_fork_id(cluster));
 }
 
+/* Prints a line once the fork has returned, and then the error that ends it. */
+static void report_failed_start(void) {
+  const ff_fork_options options = {.clone_count = 1, .timeout_ms = 10000};
+  ff_cluster* cluster = NULL;
+  EXPECT(ff_fork_for_task_queue(&options, FF_FORK_ELASTIC, &address, &cluster) == 0);
+  dprintf(STDOUT_FILENO, "queued\n");
+  EXPECT(receive_output() < 0);
+  puts(ff_get_last_error());
+}
+
 static void check_unrelated_fork(void) {
   ff_cluster* occupant = occupy_host();
   EXPECT(ff_attach_fork(queue, ff_get_fork_id(occupant)) == -EINVAL);
@@ -117,6 +128,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "unrelated_fork") == 0) check_unrelated_fork();
   if (strcmp(arguments[1], "failed_fork") == 0) replace_failed_fork();
   if (strcmp(arguments[1], "redundant_run") == 0) end_redundant_run();
+  if (strcmp(arguments[1], "queued") == 0) report_failed_start();
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
   return 0;
 }

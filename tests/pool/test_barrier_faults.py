@@ -60,3 +60,29 @@ def test_arrival_before_a_restart_has_an_unknown_outcome(create_pool):
     pool.inject_fault("host0", "restart")
     assert fork.parent.stdout.readline().startswith(f"{-errno.ECONNRESET} ")
     assert fork.call_parent("barrier -1")[0] == -errno.ECONNRESET
+
+
+def test_timeout_withdraws_the_arrival_of_an_earlier_attempt(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    fork.post_command(1, "barrier -1")
+    clone_key = f"/flockfork/forks/{fork.fork_id}/members/1"
+    wait_until(lambda: pool.run_etcdctl("store0", "get", "--keys-only", clone_key))
+    pool.inject_fault("host1", "restart")
+    fork.wait_for_attempt(1, 2)
+    assert fork.call_clone(1, "barrier 100")[0] == -errno.ETIMEDOUT
+    assert fork.call_parent("barrier 100")[0] == -errno.ETIMEDOUT
+
+
+def test_python_reports_no_timeout_if_the_withdrawal_fails(create_pool, tmp_path):
+    pool = create_pool(2)
+    command = [sys.executable, "-c", SCRIPT.replace("call_barrier(1)", "call_barrier(10)"), True]
+    parent = pool.start_command("run", "--", *command, cwd=tmp_path)
+    parent_key = f"/flockfork/forks/{parent.stdout.readline().strip()}/members/0"
+    daemon_pid = pool.get_daemon_pid("host0")
+    (tmp_path / "start0").touch()
+    wait_until(lambda: pool.run_etcdctl("store0", "get", "--keys-only", parent_key))
+    os.kill(daemon_pid, signal.SIGSTOP)
+    time.sleep(13)
+    pool.inject_fault("host0", "kill-daemon")
+    assert f"Errno {errno.ECONNRESET}" in parent.communicate(timeout=60)[1]

@@ -3,11 +3,12 @@
 import contextlib
 import os
 import re
+import shutil
 import sys
 import time
 
 import test_map_sort
-from local_pool import wait_until
+from local_pool import BUILD_DIRECTORY, get_guest_path, wait_until
 from test_elastic_jobs import create_job, finish_job, occupy_hosts
 from test_resident_parents import EXPECTED_OUTPUT, Client, read_output
 
@@ -150,3 +151,17 @@ def test_job_does_not_wait_for_down_hosts_that_are_too_small(create_pool, tmp_pa
     wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
     command = ["run", "--", sys.executable, "-c", UNREAD_IMAGE_SCRIPT]
     assert "can hold the image" in pool.run_command(*command, cwd=tmp_path, check=False).stderr
+
+
+def test_queued_fork_fails_once_its_image_cannot_be_read(create_pool, tmp_path):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    library_path = shutil.copy(BUILD_DIRECTORY / "lib" / "libflockfork.so.0", tmp_path)
+    blocker = occupy_hosts(pool, 1)
+    time.sleep(3)  # A file with a recent change would be copied during the capture.
+    command = ["env", f"LD_PRELOAD={library_path}", get_guest_path("standalone_queue"), "queued"]
+    parent = pool.start_command("run", "--", *command)
+    assert parent.stdout.readline() == "queued\n"
+    with open(library_path, "a") as library:
+        library.write("x")
+    blocker.communicate()
+    assert library_path in parent.communicate(timeout=120)[0]

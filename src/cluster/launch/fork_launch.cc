@@ -286,6 +286,7 @@ absl::StatusOr<ForkState> ForkLaunch::StartClones(const GuestChannel& channel,
 absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
   if (!IsLaunching(record_)) return failure;
   FF_RETURN_IF_ERROR(CheckCancellation());
+  if (image_ != nullptr && record_.is_elastic()) FF_RETURN_IF_ERROR(page_source_->GetDataLoss());
   const HostSelector& selector = provisioner_->GetSelector();
   if (record_.is_elastic() ? selector.HasPersistentFailures() : Clock::now() >= deadline_)
     return failure;
@@ -391,9 +392,11 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   *spec.mutable_delta() = std::move(delta_);
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
+  auto page_source = std::make_shared<MonitoredPageSource>(std::move(snapshot_));
+  page_source_ = page_source.get();
   const auto has_snapshot_exited = [origins = origins_] { return origins->HasSnapshotExited(); };
   FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, std::move(spec), group,
-                                            std::move(snapshot_), has_snapshot_exited));
+                                            std::move(page_source), has_snapshot_exited));
   return absl::OkStatus();
 }
 

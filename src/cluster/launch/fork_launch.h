@@ -12,6 +12,7 @@
 #include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/fork_request.h"
 #include "cluster/launch/grant_waiter.h"
+#include "cluster/launch/monitored_page_source.h"
 #include "cluster/launch/task_source_probe.h"
 
 namespace flockfork {
@@ -87,7 +88,8 @@ class ForkLaunch {
   Duration delta_duration_{};
   std::shared_ptr<CloneAttempt> enclosing_attempt_;  // Set if the guest is a clone.
   std::shared_ptr<void> namespace_hold_;
-  std::unique_ptr<Snapshot> snapshot_;  // Until image_ is opened.
+  const MonitoredPageSource* page_source_ = nullptr;  // Owned by image_.
+  std::unique_ptr<Snapshot> snapshot_;                // Until image_ is opened.
   std::shared_ptr<const PageOrigins> origins_;
   std::shared_ptr<const ForkImage> image_;
   ForkParticipant::Reference participant_;

@@ -31,14 +31,18 @@ absl::Status MemberBarrier::WaitBarrier(WaitLimit limit, const Call& call) {
   {
     const absl::MutexLock lock(&barrier_mutex_);
     const auto is_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(barrier_mutex_) {
-      return !has_barrier_call_;
+      return active_limit_ == nullptr;
     };
+    // A timeout behind a call that the guest has given up would leave that call's arrival.
+    while (active_limit_ != nullptr && active_limit_->is_abandoned() && !limit.is_abandoned()) {
+      barrier_call_ended_.WaitUntil(barrier_mutex_, WaitLimit().GetNextCheckTime());
+    }
     FF_RETURN_IF_ERROR(limit.WaitUntil(barrier_call_ended_, barrier_mutex_, is_idle));
-    has_barrier_call_ = true;
+    active_limit_ = &limit;
   }
   const absl::Cleanup end_call = [this] {
     const absl::MutexLock lock(&barrier_mutex_);
-    has_barrier_call_ = false;
+    active_limit_ = nullptr;
     barrier_call_ended_.NotifyAll();
   };
 

@@ -45,8 +45,8 @@ class MemberBarrier {
 
   absl::Mutex barrier_mutex_;
   ConditionVariable barrier_call_ended_;
-  bool has_barrier_call_ ABSL_GUARDED_BY(barrier_mutex_) = false;
-  // These belong to the thread that has set has_barrier_call_.
+  const WaitLimit* active_limit_ ABSL_GUARDED_BY(barrier_mutex_) = nullptr;
+  // These belong to the thread that has set active_limit_.
   uint64_t next_barrier_number_ = 1;
   uint64_t last_arrival_number_ = 0;
 };

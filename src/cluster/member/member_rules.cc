@@ -114,6 +114,9 @@ BarrierState GetBarrierState(std::span<const MemberRecord> members, uint64_t bar
 
 std::optional<uint32_t> FindUnannouncedMember(std::span<const MemberRecord> members,
                                               uint64_t barrier_number, uint32_t caller_id) {
+  // An earlier attempt has arrived, so a timeout must withdraw that.
+  if (caller_id < members.size() && members[caller_id].barrier_count() >= barrier_number)
+    return std::nullopt;
   if (GetBarrierState(members, barrier_number).kind == BarrierState::kBroken) return std::nullopt;
   for (uint32_t member_id = 0; member_id < members.size(); ++member_id) {
     const MemberRecord& member = members[member_id];
