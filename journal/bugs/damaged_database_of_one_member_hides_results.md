@@ -23,3 +23,6 @@ the request. `test_running_member_with_a_changed_value_stops` failed on the firs
 Preventing that needs each read to go to two members. The cost of the fix is a scan of the database for each check.
 
 **Test.** The first case of `test_member_with_a_changed_value_is_replaced`. It failed on the old code.
+
+A reviewer (a model) noted two further limits by reading. With one of three members down, no majority can tell which of the other two is damaged. And a
+damaged leader that fills a new member before its check makes the intact member the minority, whose data then moves to `discarded-member`.

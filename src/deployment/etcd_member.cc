@@ -249,6 +249,12 @@ absl::Status InitializeEtcdMember(const DaemonConfig& config) {
   const MemberFiles files(config);
   FF_ASSIGN_OR_RETURN(const UniqueFd lock,
                       RetryUntilMonitorExits([&] { return files.LockMember(); }));
+  if (std::filesystem::exists(files.GetCorruptionMarkerPath())) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s is damaged: it has differed from the other members' data. Move it away to use theirs, "
+        "or delete %s if no other copy exists",
+        files.GetEtcdDirectory().string(), files.GetCorruptionMarkerPath().string()));
+  }
   int64_t snapshot_revision = 0;
   if (files.HasWriteAheadLog()) {
     PrepareEnvironment();

@@ -85,11 +85,12 @@ absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> report
       return absl::UnavailableError("`flockfork store init` has not run on every member's host");
     }
   }
-  // Revisions of different clusters cannot be compared. A restored snapshot names no cluster.
+  // Revisions of different clusters cannot be compared. Damaged data or a restored snapshot names
+  // no cluster.
   const MemberReport* first = nullptr;
   for (const MemberReport& member : reports) {
-    if (member.init_revision == 0 || member.log.is_restored_snapshot ||
-        !member.cluster_token.empty())
+    if (member.init_revision == 0 || member.log.cluster_id == 0 ||
+        member.log.is_restored_snapshot || !member.cluster_token.empty())
       continue;
     if (first == nullptr) first = &member;
     if (first->log.cluster_id == member.log.cluster_id) continue;

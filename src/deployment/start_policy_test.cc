@@ -122,6 +122,8 @@ TEST(StartPolicyTest, BootstrapRefusesDataOfDifferentClusters) {
   EXPECT_FALSE(PlanBootstrap(reports).ok());
   reports[1].log.is_restored_snapshot = true;
   EXPECT_TRUE(PlanBootstrap(reports).ok());
+  reports[1].log = {};  // As for a damaged log.
+  EXPECT_TRUE(PlanBootstrap(reports).ok());
 }
 
 }  // namespace

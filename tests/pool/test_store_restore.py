@@ -220,6 +220,8 @@ def test_running_member_with_a_changed_value_stops(create_pool, tmp_path, state)
     wait_until(lambda: "differs from the majority" in pool.read_daemon_log("store1"))
     wait_until(lambda: not pool.get_daemon_pid("store1"))
     assert [read_key(pool, store) for store in ("store0", "store2")] == ["confirmed"] * 2
+    init = ("store", "init", "--config", pool.directory / "store1/flockforkd.toml")
+    assert "is damaged" in pool.run_command(*init, check=False).stderr
 
 
 def test_members_start_once_their_disks_are_mounted(create_pool):
