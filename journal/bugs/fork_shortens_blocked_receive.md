@@ -6,7 +6,12 @@ Found by a tester (a model), area `memory`; `fork_shortens_blocked_receive.sh` s
 
 **Cause.** A ptrace stop ends a transfer that has made progress, as a signal does.
 
-**Attempt.** Nothing was built. A trampoline could repeat the call for the rest and add the counts. But the registers do
-not say whether the stop or a timeout ended the call, and the repetition would consume a socket's pending error.
+A tester (a model) of area `review_state` showed the same for a write beside Python's `map`, which 0.4.0 did not pause:
+`shared_memory_pause_shortens_write.sh`.
 
-**Test.** The script, as an expected failure.
+**Fix.** A thread that stops with a partial count of `write`, `send` or `recv` with `MSG_WAITALL` continues in a trampoline
+of `libflockfork`, which transfers the rest and returns the sum. A signal handler still ends the call. The fork request
+has a further field for the trampoline's address. If the call had ended by itself just before the stop, the repetition
+can consume a socket's pending error. Calls with an array of buffers stay open (`fork_shortens_blocked_recvmsg.sh`).
+
+**Test.** `tests/state/partial_transfers.c`. It failed on the old code.

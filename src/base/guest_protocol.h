@@ -168,6 +168,7 @@ struct ForkArguments {
   // The standalone queue from which the clones claim. ID 0 selects the parent's own queue.
   uint64_t task_queue_id = 0;
   char task_host_name[64] = {};
+  uint64_t query_trampoline_address = 0;  // See ParentPause.
 };
 
 struct ForkGrant {

@@ -16,6 +16,7 @@
 #include <string_view>
 
 #include "checkpoint/agent/guest_agent.h"
+#include "checkpoint/agent/trampolines.h"
 #include "guest/atomic_list.h"
 #include "guest/capture_child.h"
 #include "guest/cluster_handle.h"
@@ -144,6 +145,7 @@ class ForkExchange {
     const std::span scratch = hints_.GetScratchRanges();
     const std::span prefetch = hints_.GetPrefetchRanges();
     arguments_.timeout_ms = std::max(1, deadline_.GetRemainingMilliseconds());
+    arguments_.query_trampoline_address = GetTrampolines().query_address;
     arguments_.scratch_range_count = scratch.size();
     arguments_.prefetch_range_count = prefetch.size();
     int error =

@@ -15,3 +15,6 @@
 
 // The kernel's limit of Landlock layers in one domain.
 #define FF_MAX_LANDLOCK_LAYER_COUNT 16
+
+// The frame of the transfer trampoline: two words below the red zone.
+#define FF_TRANSFER_FRAME_BYTES 144

@@ -120,4 +120,26 @@ recover:
   pop %r11
   iretq  // Loads %rip, the flags and %rsp at once, without writing to the thread's red zone.
 
+// Transfers the rest of a buffer at %rsi with %rdx bytes, and returns the total count as if from the
+// original call. The frame has that call's count and return address. pthread_cancel unwinds it.
+entry flockfork_transfer_trampoline
+  .cfi_startproc
+  .cfi_def_cfa_offset FF_TRANSFER_FRAME_BYTES
+  .cfi_offset %rip, 8 - FF_TRANSFER_FRAME_BYTES
+  syscall
+  mov (%rsp), %r11
+  sub %r11, %rsi
+  add %r11, %rdx
+  xor %ecx, %ecx
+  test %rax, %rax
+  cmovs %rcx, %rax
+  add %r11, %rax
+  mov 8(%rsp), %rcx
+  .cfi_register %rip, %rcx
+  add $FF_TRANSFER_FRAME_BYTES, %rsp
+  .cfi_def_cfa_offset 0
+  jmp *%rcx
+  .cfi_endproc
+entry flockfork_transfer_trampoline_end
+
   .section .note.GNU-stack, "", @progbits

@@ -6,6 +6,8 @@
 extern "C" const char flockfork_syscall_trampoline[];
 extern "C" const char flockfork_query_trampoline[];
 extern "C" const char flockfork_query_trampoline_end[];
+extern "C" const char flockfork_transfer_trampoline[];
+extern "C" const char flockfork_transfer_trampoline_end[];
 // NOLINTEND(*-identifier-naming)
 
 namespace flockfork {

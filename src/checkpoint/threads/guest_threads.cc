@@ -207,9 +207,12 @@ absl::Status GuestThreads::StopShard(Shard& shard) const {
   };
   for (const Tracee& tracee : shard.running_threads) record_error(tracee.Interrupt());
   for (const Tracee& tracee : std::exchange(shard.running_threads, {})) {
-    const absl::StatusOr<StoppedThread> thread =
+    absl::StatusOr<StoppedThread> thread =
         StoppedThread::WaitForInterrupt(tracee, deadline_ + kCaptureStepGrace);
-    if (thread.ok()) shard.threads.push_back(*thread);
+    if (thread.ok()) {
+      thread->ContinuePartialTransfer(guest_.pid, hello_.trampolines.query_address);
+      shard.threads.push_back(*thread);
+    }
     record_error(thread.status());
   }
   return status;

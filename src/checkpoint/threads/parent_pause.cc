@@ -59,7 +59,9 @@ absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
 
 }  // namespace
 
-ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline) {
+ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
+                         TimePoint deadline)
+    : query_address_(query_address) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
   if (!HasWritableSharedMemory(parent.pid)) return;
   thread_.emplace([this, parent, calling_tid, deadline] {
@@ -72,8 +74,9 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoin
 
 absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_tid,
                                       TimePoint deadline) {
-  const auto threads =
-      GuestThreads::Attach(parent, {.tid = calling_tid}, /*has_collapse_filter=*/false, deadline);
+  const auto threads = GuestThreads::Attach(
+      parent, {.tid = calling_tid, .trampolines = {.query_address = query_address_}},
+      /*has_collapse_filter=*/false, deadline);
   if (!threads.ok()) {
     // Under another tracer, no thread can be stopped. Threads that stay blocked need no stop.
     const auto initial_counts = ReadBlockedThreads(parent.pid, calling_tid);

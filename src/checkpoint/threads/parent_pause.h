@@ -16,7 +16,9 @@ class ParentPause {
  public:
   // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2). Does
   // nothing unless the parent has other threads and shared memory or an open unlinked file.
-  ParentPause(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
+  // `query_address` is the parent's Trampolines::query_address.
+  ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
+              TimePoint deadline);
   ParentPause(const ParentPause&) = delete;
   ~ParentPause() { ResumeThreads().IgnoreError(); }
 
@@ -26,6 +28,7 @@ class ParentPause {
  private:
   absl::Status TraceParent(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
 
+  const uint64_t query_address_;
   absl::Notification may_fork_;
   absl::Notification may_resume_;
   absl::Status status_;
