@@ -13,3 +13,6 @@ in paths that a process outside the tasks changes, except for logs and temporary
 
 A tester (a model) found a regression, `derived_name_in_temporary_directory_is_refused`: after `cd $(mktemp -d)`, that
 directory counted as the working directory. The command's own counts now. Test: `test_temporary_file_can_have_a_derived_name`.
+
+The same tester showed in `derived_read_group_names_the_substitute` that `--rg-id NAME` and `SM:tumor_NAME` passed. Both are
+refused now, and are cases of `test_derived_path_is_refused`.

@@ -43,6 +43,8 @@ def run_with_substitute(pool, directory, installation, command):
         "kraken2 --db $1 --report $(basename $0 | cut -d_ -f1).report $0",
         "cat $0; echo done >$(basename $0 | cut -d_ -f1).summary",
         "awk -v group=SM:$(basename $0 | cut -d_ -f1) 1 $0",
+        "awk -v group=SM:tumor_$(basename $0) 1 $0",
+        "bowtie2 -x $1/../genome --rg-id $(basename $0) -U $0",
         "mkdir $0.results; cat $0",
         "cat $0; rm $0",
         "cat $0; mv $0 .",

@@ -25,11 +25,17 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
                             " gets the input more often than the command names it; if that is "
                             "intended, write {} once for each use; otherwise");
     }
+    std::string_view option;
     for (const std::string& argument : parent.arguments) {
-      // A field of a read group, such as SM:NAME.
-      const std::string pattern = absl::StrCat("*[A-Z][A-Z]:", kSubstituteNamePrefix, "*");
-      if (!command.is_resident && MatchesGlob(pattern, argument))
+      // A read group's ID, or one of its fields such as SM:NAME.
+      const bool is_group_id =
+          std::exchange(option, argument) == "--rg-id" || argument.starts_with("--rg-id=");
+      const std::string pattern =
+          absl::StrCat(is_group_id ? "*" : "*[A-Z][A-Z]:*", kSubstituteNamePrefix, "*");
+      if (!command.is_resident && !absl::StrContains(argument, input.absolute_path) &&
+          MatchesGlob(pattern, argument)) {
         return MakeDerivedPathError(argument);
+      }
     }
     const std::filesystem::path substitute_path = input.absolute_path;
     for (const std::string& path : ListPlannedPaths(plan)) {
