@@ -21,3 +21,7 @@ open unlinked file now stops the threads too. `tests/state/calling_thread_memfd.
 cannot attach, it now accepts the capture when every other thread was blocked before the `fork(2)` and after the capture,
 with equal context switch counts. The refusal stays if one has run. `tests/state/traced_parent.c` checks both cases.
 It and `calling_thread_memfd.c` failed on the code before their fixes.
+
+With `FF_FORK_DETACH_DESCRIPTORS`, a named semaphore no longer causes the stop or the refusal, because libraries such as
+tqdm create one. Its value can then be later than other memory. `tests/state/named_semaphore.c` failed on the old code.
+The expected failure `traced_parent_refuses_python_map.sh` now uses anonymous shared memory.

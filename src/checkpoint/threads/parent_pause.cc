@@ -24,10 +24,11 @@ bool HasOpenMemoryObject(pid_t pid) {
       });
 }
 
-bool HasWritableSharedMemory(pid_t pid) {
+bool HasWritableSharedMemory(pid_t pid, bool ignores_semaphores) {
   if (HasOpenMemoryObject(pid)) return true;
   const auto mappings = ReadMappings(pid, "maps");
-  return !mappings.ok() || std::ranges::any_of(*mappings, [](const ProcMapping& mapping) {
+  return !mappings.ok() || std::ranges::any_of(*mappings, [&](const ProcMapping& mapping) {
+    if (ignores_semaphores && mapping.name.starts_with("/dev/shm/sem.")) return false;
     return mapping.is_shared && (mapping.protection & PROT_WRITE) != 0 &&
            !mapping.name.starts_with("anon_inode:");
   });
@@ -60,10 +61,10 @@ absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
 }  // namespace
 
 ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
-                         TimePoint deadline)
+                         bool ignores_semaphores, TimePoint deadline)
     : query_address_(query_address) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
-  if (!HasWritableSharedMemory(parent.pid)) return;
+  if (!HasWritableSharedMemory(parent.pid, ignores_semaphores)) return;
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
     RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });

@@ -16,9 +16,10 @@ class ParentPause {
  public:
   // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2). Does
   // nothing unless the parent has other threads and shared memory or an open unlinked file.
-  // `query_address` is the parent's Trampolines::query_address.
+  // `query_address` is the parent's Trampolines::query_address. With `ignores_semaphores`, which
+  // FF_FORK_DETACH_DESCRIPTORS sets, named semaphores do not count as shared memory.
   ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
-              TimePoint deadline);
+              bool ignores_semaphores, TimePoint deadline);
   ParentPause(const ParentPause&) = delete;
   ~ParentPause() { ResumeThreads().IgnoreError(); }
 

@@ -166,7 +166,9 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   std::optional<ParentPause> parent_pause;
   if (captures_child) {
     parent_pause.emplace(guest_, static_cast<pid_t>(request_.arguments.calling_tid),
-                         request_.arguments.query_trampoline_address, deadline_);
+                         request_.arguments.query_trampoline_address,
+                         (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0,
+                         deadline_);
   }
   const absl::StatusOr<GuestProcess> process =
       captures_child ? guest_.IdentifyChild(connection_fd, deadline_) : guest_;

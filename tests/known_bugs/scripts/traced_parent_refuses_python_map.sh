@@ -1,10 +1,10 @@
 #!/bin/bash
-# A parent with another running thread and a multiprocessing.Lock runs under a tracer that does not follow children; flockfork.map is refused, because the daemon stops the parent's threads.
-# Expected: the map runs. The control has no lock.
+# A parent with another running thread and shared memory runs under a tracer that does not follow children; flockfork.map is refused, because the daemon stops the parent's threads.
+# Expected: the map runs. The control has no shared memory.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
-import flockfork, multiprocessing, os, threading, time
-lock = None if os.environ.get("CONTROL") else multiprocessing.Lock()
+import flockfork, mmap, os, threading, time
+memory = None if os.environ.get("CONTROL") else mmap.mmap(-1, 1)
 def wake_periodically():
     while True:
         time.sleep(0.0001)
