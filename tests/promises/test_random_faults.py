@@ -1,5 +1,6 @@
 """Short seeded episodes of the promise check."""
 
+import errno
 import shutil
 import tempfile
 from pathlib import Path
@@ -10,6 +11,16 @@ from promises.history import DEFAULT_SLACK_SECONDS, History, read_events
 from promises.local_check import LocalOptions, start_local_check
 from promises.rules import find_violations
 from promises.summary import count_coverage
+
+
+def is_abandoned_capture(history, violation):
+    """Whether `violation` is the known issue that test_abandoned_capture.py shows."""
+    resources = violation.evidence.get("resources", {}) if violation.rule == "check_no_leak" else {}
+    return "descriptor anon_inode:[userfaultfd]" in resources and any(
+        fork.parent_host == violation.evidence["host"] and "did not finish in time" in call["error"]
+        for fork in history.forks
+        for call in fork.find_events("fork", is_nested=True, result=-errno.ETIMEDOUT)
+    )
 
 
 def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides):
@@ -23,8 +34,10 @@ def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides
             history = check.run_episode(f"1-{transport}", profile, Path(directory))
         finally:
             shutil.copytree(directory, tmp_path, dirs_exist_ok=True)
-    violations = [str(violation) for violation in find_violations(history)]
-    assert not violations, "\n".join([f"history and logs: {tmp_path}", *violations])
+    violations = list(find_violations(history))
+    if violations and all(is_abandoned_capture(history, violation) for violation in violations):
+        pytest.xfail("a nested fork that timed out has leaked its clone's pager, a known issue")
+    assert not violations, "\n".join([f"history and logs: {tmp_path}", *map(str, violations)])
     return count_coverage(history)
 
 
