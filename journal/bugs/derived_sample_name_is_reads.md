@@ -16,3 +16,4 @@ directory counted as the working directory. The command's own counts now. Test: 
 
 The same tester showed in `derived_read_group_names_the_substitute` that `--rg-id NAME` and `SM:tumor_NAME` passed. Both are
 refused now, and are cases of `test_derived_path_is_refused`.
+So is `SM:flockfork`, from the substitute's directory, unless the command itself has that value.

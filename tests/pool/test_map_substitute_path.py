@@ -45,6 +45,7 @@ def run_with_substitute(pool, directory, installation, command):
         "awk -v group=SM:$(basename $0 | cut -d_ -f1) 1 $0",
         "awk -v group=SM:tumor_$(basename $0) 1 $0",
         "bowtie2 -x $1/../genome --rg-id $(basename $0) -U $0",
+        "awk -v group=SM:$(basename $(dirname $0)) 1 $0",
         "mkdir $0.results; cat $0",
         "cat $0; rm $0",
         "cat $0; mv $0 .",
