@@ -26,7 +26,7 @@ that way, because they are not rules over a history.
 | T11 | Any `-EAGAIN`; `-ETIMEDOUT` after half of the timeout; a return 2 s late | A cause for the shortage; the whole timeout; 0.5 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room` |
 | T12 | Either verdict after any fault of the parent's host or an etcd member | Only if the daemon ended before it could reach etcd | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended` |
 | T13 | Failed attempts beyond a host's capacity or on a sibling's host | They count until their last event | `test_failed_attempt_occupies_its_host_until_its_last_event` |
-| T13 | Restarts, and clones of `map`, on a draining host | All attempts of all forks; none may outlast `drain` | `test_draining_host_gets_no_restart_and_ends_idle` |
+| T13 | Restarts, and clones of `map`, on a draining host | All attempts of all forks. No successful one may outlast `drain` | `test_draining_host_gets_no_restart_and_ends_idle` |
 | T14 | Overtaking by 2 s, with clone hosts, or after any earlier fault | 0.5 s; clone hosts are compared; only faults from the overtaking on | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use` |
 | T14 | A dismissal that spared only a failed clone | The spared attempt must not have ended | `test_dismissal_spares_a_clone_that_has_not_failed` |
 | T15 | Any errno after any fault; any error of an inherited file | The documented ones, for the hosts that the call needs; none | `test_fault_excuses_only_its_own_errors`, `test_no_fault_excuses_an_error_of_an_inherited_file` |
@@ -39,7 +39,7 @@ that way, because they are not rules over a history.
 |---|---|
 | An attempt fails after a fault of its host, the parent's host or etcd | guarantees.md, "An attempt fails only by...". A standby does not cover a slow or lossy link, since the host is not lost |
 | A standby does not save the clones of a standalone queue | tasks.md: "They fail if its host is lost" |
-| A dismissed clone is ended after 2 s. This one is new: the excuse of T8 had covered it | tasks.md: it "has 2 s to exit". `test_dismissed_clone_gets_2_s_to_exit` |
+| A dismissed clone of a standalone queue is ended after 2 s. This one is new: the excuse of T8 had covered it | tasks.md: it "has 2 s to exit". `test_dismissed_clone_gets_2_s_to_exit` |
 | An attempt's `mremap` fails it at the instant of a collapse. This one is new too: it occurred once in about 400 episodes, and without a fault | paging.md, "Address-space changes". `test_race_with_a_collapse_excuses_only_an_attempt_that_moved_memory` |
 | An elastic fork's restart waits until the queue ends; its lost hosts, task crashes and orderly restarts cost no attempt | tasks.md, "Elastic forks" and "Failures"; guarantees.md |
 | A job fails after any fault of its own host other than a restart of the daemon | guarantees.md: "or by a fault of etcd, its own host or its parent's" |
@@ -65,6 +65,35 @@ No promise allows the following. They are limits of what the record shows.
 | An episode whose load average exceeds the number of CPUs has that tolerance too | At a load average of 130 to 200 on 32 cores, three calls of `ff_fork` with short timeouts were 0.5 to 1.14 s late. The bound of 0.5 s has not been run on an idle machine |
 | `--external-faults` excuses every error | Faults on separate machines can be recorded instead; docs/guarantees.md has the format |
 
+## After the audit
+
+An [independent audit](checker-audit.md) found that only T6, T7 and T10 are closed completely, and seven excuses that no promise allows.
+The changes below were replayed on about 750 recorded episodes, and rejected none that had passed.
+
+| Excuse | State |
+|---|---|
+| Claims that end after any fault of the parent's host | Removed: it needs a kill of that host. `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
+| The end of any dismissed clone | Removed: it needs a standalone queue |
+| `-ENOSPC` and `-ETIMEDOUT` after any fault | `-ENOSPC` needs a full disk (`test_enospc_needs_a_full_disk`). A fault of any host during a commit, send or read still excuses `-ETIMEDOUT` |
+| Overtaking in the queue | A drain counts only for a host that the older job can use. The fault of one etcd member still excuses it |
+| An omitted restart after any earlier fault of etcd, or of a parent's host without a complete standby, even a short one | Remains. Such a fault also excuses the fork's later failed attempts and calls |
+| `-EAGAIN` before the timeout during a fault or drain of any host | Remains |
+| `-EAGAIN` at a timeout below 5 s beside another fork | Remains |
+
+These remain too:
+
+- A failed attempt may outlast `drain`, because its recorded end can be late (T13).
+- Restarts may reuse pages if `ff_fork` took over 50 ms, which exempts most (T16).
+- The guests of other tests still fork with a timeout of 60 s (T11).
+- The suite's episodes last 4 to 15 s, with one seed, 6 hosts and at most 24 MiB (T17).
+
+These are loosenings:
+
+- `check_clone_list` accepts an empty list from an `inspect` that began before any member started. Only the new inspections before a fault can be that early.
+- f373b1d suppresses calls from `libabsl_strerror.so` under ThreadSanitizer, and makes `TimedStream` keep its stub to avoid a report about gRPC's channel.
+  Both reports came from synchronization in uninstrumented libraries.
+- An episode of the suite is an expected failure if it shows only [one open leak](bugs/abandoned_nested_capture_leaks_its_clone.md).
+
 ## New faults
 
 | Fault | Profiles | Injection |
@@ -87,3 +116,37 @@ parents run as three users in every profile. The schedules of the earlier profil
 | 83d79d2 sent pages in the repeat-fork test | The fake sends only missing pages, and the test still demands exactly three. Fetching them without a fault had moved to the transport, where no test covered it | `RepeatForkFetchesTheChangedPagesWithoutFaults` |
 | dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
 | 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
+
+## Results
+
+**The full check of docs/guarantees.md was not completed**, in either form. It needs several hours, and the machine's 32 cores were shared, at a
+load average of 100 to 600. Instead, 59 single episodes ran while the system and the rules changed, as
+`python3 -m promises local DIRECTORY --seed SEED --transport T --profile P --forks 1 --accelerate-disk-audit`.
+Seed `b` had `--hosts 7 --jobs 5 --image-mib 24`. Seed `f` had 6 hosts for 12 s, and waited for the periodic disk audit, which deleted five files.
+
+| Seed | Fan-out | Profiles without a violation |
+|---|---|---|
+| `b` | multicast | `backlog-drains`, `compound`, `resident-mixed` |
+| `b` | relay | `drains`, `partial`, `replacements`, `sort-compound` |
+| `c1` | multicast | `backlog-compound`, `backlog-mixed`, `backlog-workers`, `compound`, `drains`, `mixed`, `partial`, `rapid`, `repeat-mixed`, `repeat-partial`, `resident-mixed`, `resident-partial`, `sort-mixed`, `tasks-mixed` |
+| `c1` | relay | `backlog-compound`, `backlog-workers`, `compound`, `mixed`, `partial`, `repeat-mixed`, `repeat-partial`, `resident-mixed`, `sort-mixed`, `tasks-mixed` |
+| `d1` | multicast | `backlog-compound`, `backlog-drains`, `backlog-faultless`, `backlog-partial`, `backlog-workers`, `partial`, `rapid`, `replacements`, `resident-partial`, `sort-compound`, `tasks-faultless`, `tasks-mixed` |
+| `d2` | multicast | `backlog-mixed`, `backlog-partial`, `rapid`, `resident-partial` |
+| `f` | relay | `drains` |
+
+| Seed, fan-out and profile | Violation |
+|---|---|
+| `c1`: `backlog-partial` on both, relay `backlog-mixed` | [`-EINVAL` for an aborted fork](bugs/aborted_queued_fork_gives_einval.md). Fixed |
+| `c1` relay `rapid` | [`-EACCES` from a starting daemon](bugs/starting_daemon_denies_access.md). Fixed |
+| `c1` relay `resident-partial`, `d1` multicast `backlog-mixed`, `d2` multicast `backlog-compound` | [A job failed around its first fork](bugs/job_fails_around_its_first_fork.md). Fixed |
+| `c1` relay `drains`, `d1` multicast `compound` and `faultless` | `ff_fork` was over 0.5 s late on the overloaded machine. The tolerance is now 2 s there |
+| `b` relay `backlog-compound` | The rule lacked the dismissal's 2 s |
+
+Two further episodes of 90 s had only stalls of the leader's disk. One showed that the rule did not recognize a second wording of the queue timeout.
+
+The suite's 27 episodes failed in three of their first eleven rounds: twice by the job's first fork, and once by the race with a collapse.
+They then passed 15 rounds in a row, the last 10 with the guests of all users. Under ThreadSanitizer they were not repeated ten times: with
+an earlier build, three of five rounds failed, by the two false reports, the open leak, and an episode without a task output.
+
+Until late in this work, the suite's guests of users other than root had exited at once, as they did for 0.4.0: they could not write their
+history below pytest's private directory. A rule now reports that.

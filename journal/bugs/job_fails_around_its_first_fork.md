@@ -1,6 +1,6 @@
 # A short fault around its first fork failed a job
 
-Found by the stricter promise checker (a model ran it), in four episodes with resident parents.
+Found by the stricter promise checker (a model ran it), in five episodes with resident parents.
 
 **Symptom.** `flockfork map` exited with status 1 although it had only seen a restart of its daemon after the fork, or
 a stalled disk under one etcd member.

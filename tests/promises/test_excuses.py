@@ -187,7 +187,11 @@ def test_dismissal_spares_a_clone_that_has_not_failed():
 
 
 def test_dismissed_clone_gets_2_s_to_exit():
-    events = [*describe_fork(is_elastic=True), describe_event("task_claim", member=1, time=49.5)]
+    dismissal = describe_event("task_claim", member=1, time=49.5)
+    events = [*describe_fork(is_elastic=True, is_ordered=True), dismissal]
+    assert "check_failure_has_cause" in get_violated_rules(
+        [*describe_fork(is_elastic=True), dismissal]
+    )
     claims = (
         [describe_event("task_claim", 1, time, result=1, task_id=0, digest="")] for time in (47, 49)
     )
@@ -198,6 +202,18 @@ def test_race_with_a_collapse_excuses_only_an_attempt_that_moved_memory():
     reason = "a thread remapped address 0x200000 at the instant at which it became a huge page"
     events = describe_fork(describe_member(1, describe_attempt("a") | {"failure_reason": reason}))
     assert_boundary("check_failure_has_cause", events, [describe_event("remap_call", 1)], [])
+
+
+def test_claims_do_not_end_with_the_daemon_of_a_running_parent():
+    events = [*describe_fork(), describe_event("task_claim", member=1)]
+    unexcused = [describe_fault("parent", "kill-daemon")]
+    assert_boundary("check_end_of_claims", events, [PARENT_LOSS], unexcused)
+
+
+def test_enospc_needs_a_full_disk():
+    events = [*describe_fork(), describe_event("commit", member=1, result=-errno.ENOSPC)]
+    faults = ([describe_fault("b", kind)] for kind in ("fill-disk", "kill"))
+    assert_boundary("check_errors", events, *faults)
 
 
 def describe_outcome(error_number, duration_seconds):

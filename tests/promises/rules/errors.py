@@ -134,8 +134,13 @@ def is_abort_error(fork: Fork, call: Event) -> bool:
 def _is_error_excused(fork: Fork, call: Event) -> bool:
     faults = fork.history.faults
     times = (fork.start_time, call["time"])
-    if -call["result"] in REMOTE_FAULT_ERRORS.get(call["kind"], ()) and faults.list_faults(*times):
-        return True
+    if -call["result"] in REMOTE_FAULT_ERRORS.get(call["kind"], ()):
+        start_time = call["call_time"] if call["result"] == -errno.ETIMEDOUT else fork.start_time
+        kinds = {fault["action"] for fault in faults.list_faults(start_time, call["time"])}
+        if call["result"] == -errno.ENOSPC:
+            kinds &= {"fill-disk", "external"}
+        if kinds:
+            return True
     if -call["result"] not in ENDED_MEMBER_ERRORS:
         return False
     if not call.get("member"):

@@ -104,7 +104,8 @@ def may_be_killed(fork: Fork, attempt: Attempt) -> bool:
     if get_kill_time(fork) <= attempt.end_time:
         return True
     identity = {"member": attempt.clone_id, "attempt": attempt.number}
-    if not (fork.is_elastic and fork.find_event("task_claim", result=0, **identity)):
+    has_exit_timeout = fork.is_elastic and fork.call["is_ordered"]
+    if not (has_exit_timeout and fork.find_event("task_claim", result=0, **identity)):
         return False
     # The dismissal follows the clone's last claim of a task, but can interrupt a redundant run.
     claim_times = [e["call_time"] for e in fork.find_events("task_claim", result=1, **identity)]

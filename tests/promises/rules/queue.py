@@ -122,7 +122,7 @@ def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     return bool(
         history.faults.list_faults(*times, hosts)
         or history.faults.is_store_delayed(*times)
-        or list_draining_hosts(history, *times)
+        or any({ANY_HOST, name} & {*hosts} for name in list_draining_hosts(history, *times))
     )
 
 

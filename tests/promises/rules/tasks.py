@@ -3,6 +3,7 @@
 import errno
 from collections.abc import Iterator
 
+from promises.fault_log import HOST_KILL_KINDS
 from promises.history import Event, Fork, group_events
 from promises.rules.errors import is_abort_error
 from promises.rules.excuses import QUEUE_EXIT_SECONDS, get_kill_time, list_parent_faults
@@ -78,7 +79,10 @@ def check_end_of_claims(fork: Fork) -> Iterator[object]:
         # A clone learns of its dismissal with its next claim.
         dismissal_time = end["call_time"] - QUEUE_EXIT_SECONDS - fork.history.slack_seconds
         has_spared_clone = any(dismissal_time < other.end_time for other in remaining_attempts)
-        if not has_spared_clone and not list_parent_faults(fork, end["time"]):
+        is_parent_killed = fork.history.faults.has_fault_of_kind(
+            fork.start_time, end["time"], fork.parent_host, HOST_KILL_KINDS
+        )
+        if not has_spared_clone and not is_parent_killed:
             yield end
 
 
