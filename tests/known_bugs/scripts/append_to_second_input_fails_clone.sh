@@ -1,11 +1,11 @@
 #!/bin/bash
 # Defect: open files are hashed up to 256 MiB in total, so an append to the second of two smaller files fails the clone.
 # Expected: the clone reads the unchanged bytes.
-. "$(dirname "$0")/../setup.sh" --hosts 2 --set source_timeout_seconds=8
+. "$(dirname "$0")/../setup.sh" --hosts 2 --set source_timeout_seconds=5 --set standby=false
 cat >parent.py <<'PYTHON'
 import flockfork, glob, os
 files = [open(path, "rb") for path in sorted(glob.glob("input_*"))]
-with flockfork.fork(1, timeout=120, max_attempts=1) as cluster:
+with flockfork.fork(1, timeout=120) as cluster:
     if not cluster.is_clone:
         with open(files[-1].name, os.environ["WRITE_MODE"]) as file:
             file.seek(20 << 20)

@@ -18,7 +18,7 @@ static _Atomic long read_count;
 static void* read_input(void* unused) {
   while (!may_open) usleep(100);
   input_fd = open("input", O_RDONLY);
-  for (char byte; read(input_fd, &byte, 1) == 1; usleep(20)) ++read_count;
+  for (char byte; !getenv("CONTROL") && read(input_fd, &byte, 1) == 1; usleep(20)) ++read_count;
   return NULL;
 }
 
@@ -32,7 +32,6 @@ static void prepare_parent(void) {
   pthread_t thread;
   pthread_create(&thread, NULL, read_input, NULL);
   pthread_atfork(wait_for_open_file, NULL, NULL);
-  if (getenv("CONTROL")) wait_for_open_file();
 }
 
 static void run_clone(char* result) { sprintf(result, "%ld", lseek(input_fd, 0, SEEK_CUR) - read_count); }
@@ -40,14 +39,14 @@ static void run_clone(char* result) { sprintf(result, "%ld", lseek(input_fd, 0, 
 int main(void) {
   prepare_parent();
   ff_cluster* cluster;
-  if (ff_fork_with_flags(&(ff_fork_options){1, 1, 1, 30000}, FF_FORK_CALLING_THREAD, &cluster) < 0) return 2;
+  if (ff_fork_with_flags(&(ff_fork_options){1, 1, 1, 120000}, FF_FORK_CALLING_THREAD, &cluster) < 0) return 2;
   char result[256] = "";
   if (ff_get_member_id(cluster) != 0) {
     run_clone(result);
     _exit(ff_commit_result(cluster, result, strlen(result)) != 0);
   }
   ff_member member;
-  const int succeeded_count = ff_join_clones(cluster, 40000);
+  const int succeeded_count = ff_join_clones(cluster, -1);
   ff_read_result(cluster, 1, 0, result, sizeof result - 1);
   ff_get_member(cluster, 1, &member);
   puts(succeeded_count == 1 ? result : member.failure_reason);

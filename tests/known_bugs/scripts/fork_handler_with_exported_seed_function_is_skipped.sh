@@ -10,7 +10,7 @@ cat >generator.c <<'C'
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static unsigned state;
 
-LINKAGE void seed_generator(void) {
+void seed_generator(void) {
   struct timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
   state = getpid() ^ now.tv_nsec;
@@ -31,9 +31,10 @@ __attribute__((constructor)) static void register_handlers(void) {
 }
 C
 cat >parent.py <<'PYTHON'
-import ctypes, errno, flockfork, threading, time
+import ctypes, errno, flockfork, os, threading, time
 generator = ctypes.CDLL("./libgenerator.so")
-threading.Thread(target=time.sleep, args=[100], daemon=True).start()
+if not os.environ.get("CONTROL"):
+    threading.Thread(target=time.sleep, args=[100], daemon=True).start()
 try:
     with flockfork.fork(2, timeout=120) as cluster:
         if cluster.is_clone:
@@ -45,7 +46,7 @@ except OSError as error:
     assert error.errno == errno.ENOTSUP
     print("distinct or refused")
 PYTHON
-gcc -O2 -shared -fPIC -DLINKAGE="${CONTROL:+static}" generator.c -o libgenerator.so || exit 2
+gcc -O2 -shared -fPIC generator.c -o libgenerator.so || exit 2
 actual=$(timeout 240 flockfork run -- /usr/bin/python3 parent.py) || exit 2
 check_equal "values of the clones" "distinct or refused" "$actual"
 exit "$exit_status"
