@@ -14,3 +14,6 @@ A commit can still be refused if no descriptor is left for its replica, as `docs
 **Open.** A longer shortage still aborts, as does any failed allocation of gRPC. Waiting forever would leave a daemon
 that holds its lease and serves nothing, which is worse than a restart. The code is not exception-safe, so catching the
 exception could leave wrong state. `tests/known_bugs` has the script.
+
+`commit_fails_at_descriptor_limit` is open too. Its script also showed a commit on a pool of two hosts that could not store
+its local replica, and still waited 45 s after the limit was raised. No fix was tried.

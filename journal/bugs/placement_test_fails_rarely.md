@@ -10,5 +10,4 @@ seen it idle. It now leaves such clones out of the count. A loop of forks withou
 old code, so it has no test.
 
 **Cause 2.** A spare replaces a host that answers 50 ms later than three times the median. That is intended, and the
-test forbade it. Short stops of the daemons reproduce this failure. The daemon now logs the number of slow hosts, and
-the test allows that many different hosts: none, in a run without a slow host.
+test forbade it. Short stops of the daemons reproduce this failure. The daemon now logs the number of slow hosts, and the test compares two forks that had none.

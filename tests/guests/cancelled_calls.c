@@ -1,5 +1,5 @@
 /* Cancels a thread that waits in a call, and checks that the call has consumed nothing.
- * Usage: cancelled_calls receive|barrier|claim */
+ * Usage: cancelled_calls receive|barrier|claim [announced] */
 #include <errno.h>
 #include <pthread.h>
 #include <string.h>
@@ -24,13 +24,13 @@ static void* run_thread(void* name) {
 }
 
 int main(int argument_count, char** arguments) {
-  EXPECT(argument_count == 2);
+  EXPECT(argument_count >= 2);
   const int is_barrier = strcmp(arguments[1], "barrier") == 0;
   if (fork_clones(1, &cluster) == 0) {
     /* After this try, the clone's call is recorded as an arrival at once. */
-    if (is_barrier) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
+    if (argument_count > 2) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
     EXPECT(ff_send_message(cluster, 1, "x", 1) == 0 && make_call("receive") == 1);
-    if (is_barrier) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
+    if (argument_count > 2) EXPECT(ff_wait_barrier(cluster, 0) == -ETIMEDOUT);
     EXPECT(ff_send_message(cluster, 1, "x", 1) == 0 && ff_submit_task(cluster, "x", 1, -1) == 0);
     if (is_barrier) EXPECT(make_call("barrier") == 0);
     expect_clones_succeed(cluster);

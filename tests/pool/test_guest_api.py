@@ -36,9 +36,9 @@ def test_clones_see_the_fork_instant_while_the_parent_overwrites_everything(crea
     expect_guest_succeeds(create_pool(4, transport=transport), "overwrite_memory")
 
 
-@pytest.mark.parametrize("call", ["receive", "barrier", "claim"])
+@pytest.mark.parametrize("call", ["receive", "barrier", "barrier announced", "claim"])
 def test_cancelled_call_consumes_nothing(shared_pool, call):
-    assert shared_pool.run_guest("cancelled_calls", call).stdout
+    assert shared_pool.run_guest("cancelled_calls", *call.split()).stdout
 
 
 def test_hinted_ranges_read_as_zero_and_are_not_transferred(create_pool):

@@ -1,7 +1,6 @@
 """Placement, messages, barriers and commits on a pool without host faults."""
 
 import errno
-import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,19 +121,21 @@ def test_concurrent_forks_share_no_host_and_a_repeated_fork_returns_to_its_hosts
         assert fork.call_parent("kill 0") == (0, "")
         wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
 
-    first = ScriptedFork(pool, 2)
-    end_fork(first)
+    def try_fork_without_spares():
+        """A spare replaces a host that answers 50 ms later than three times the median."""
+        wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
+        fork = ScriptedFork(pool, 2)
+        end_fork(fork)
+        has_spares = f"{fork.fork_id} sought spares" in pool.read_daemon_log("host0")
+        return None if has_spares else list_hosts(fork)
+
+    first_hosts = wait_until(try_fork_without_spares)
     with ThreadPoolExecutor() as executor:
         forks = list(executor.map(lambda _: ScriptedFork(pool, 2), range(2)))
     assert not list_hosts(forks[0]) & list_hosts(forks[1])
     for fork in forks:
         end_fork(fork)
-    wait_until(lambda: all(host["clone_count"] == 0 for host in pool.read_json("hosts")))
-    last = ScriptedFork(pool, 2)
-    # A spare replaces a host that answers 50 ms later than three times the median.
-    pattern = rf"(?:{first.fork_id}|{last.fork_id}) .* slow_host_count=(\d+)"
-    slow_host_count = sum(map(int, re.findall(pattern, pool.read_daemon_log("host0"))))
-    assert len(list_hosts(last) - list_hosts(first)) <= slow_host_count
+    assert wait_until(try_fork_without_spares) == first_hosts
 
 
 def test_host_short_of_memory_is_refused(create_pool):
