@@ -17,3 +17,6 @@ failure, which delays the restart by that transfer.
 **Test.** `test_nested_clone_outlives_the_clone_that_forked_it`. It was not run without the fix. The scripts
 fail there.
 `test_nested_clone_outlives_the_outer_fork` failed without that fetch.
+
+**Remaining.** The fetch covers only memory. Served files that the host has not cached are still lost with the outer fork:
+`nested_clone_loses_file_of_outer_fork`. No fix was attempted.

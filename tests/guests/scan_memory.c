@@ -41,7 +41,7 @@ int main(int argument_count, char** arguments) {
   ff_cluster* cluster = NULL;
   const ff_fork_options options = {.clone_count = atoi(arguments[2]),
                                    .max_attempts = 1 + has_file(arguments[1], "fail"),
-                                   .timeout_ms = 120000};
+                                   .timeout_ms = 60000};
   const int member_id = ff_fork(&options, &cluster);
   EXPECT(member_id >= 0);
   if (member_id == 0) {
