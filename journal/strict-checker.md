@@ -147,6 +147,7 @@ Two further episodes of 90 s had only stalls of the leader's disk. One showed th
 The suite's 27 episodes failed in three of their first eleven rounds: twice by the job's first fork, and once by the race with a collapse.
 They then passed 15 rounds in a row, the last 10 with the guests of all users. Under ThreadSanitizer they were not repeated ten times: with
 an earlier build, three of five rounds failed, by the two false reports, the open leak, and an episode without a task output.
+With the build of 6c03aaf, two rounds passed, one of them with the open leak as an expected failure.
 
 Until late in this work, the suite's guests of users other than root had exited at once, as they did for 0.4.0: they could not write their
 history below pytest's private directory. A rule now reports that.
