@@ -1,10 +1,12 @@
-# `drain` waits for a host that is down and may hold the only replica
+# `drain` of a host that is down waits for a result that no host has
 
-**Found by** a tester (a model), area `upgrades`.
+Found by a tester (a model), area `upgrades`: `drain_of_down_host_hangs_after_restore`.
 
-**Symptom.** After a restore of etcd, the ledger listed a removed result on a host that was down. `forget` said to drain
-the host, and `drain` never returned.
+**Symptom.** A restore of etcd brings back a removed fork. `forget` asks for a drain, and `drain` never returns.
 
-**Decision.** Nobody can tell that case from one in which the host's disk has the last copy, and a successful `drain`
-tells the operator to discard that disk. So the wait stays. The message of `forget` now names the way out, `flockfork
-remove`.
+**Cause.** Only a host that answers can show that it lacks the replica.
+
+**Fix.** Open. Giving the result up was rejected, because the host that is down may hold the last copy. The error of `forget` now names
+`flockfork remove`.
+
+**Test.** `tests/known_bugs/scripts/drain_of_down_host_hangs_after_restore.sh`, an expected failure.

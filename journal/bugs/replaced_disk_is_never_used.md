@@ -1,9 +1,11 @@
-# A disk that replaces the data directory is used only after a restart
+# A disk that is replaced under a running daemon is never used
 
-**Found by** a tester (a model), area `upgrades`.
+Found by a tester (a model), area `upgrades`: `replaced_disk_is_never_used`.
 
-**Symptom.** After an empty disk was mounted over `data_directory`, the running daemon refused clones and replicas.
+**Symptom.** The host stays ready, and refuses clones and replicas until its daemon restarts.
 
-**Decision.** No code was changed. A running daemon cannot tell a new disk from the empty mount point of one that has
-vanished, and its lock is on the old one. Jobs avoid the host meanwhile. `docs/operations.md` now has the restart as a
-step.
+**Cause.** Only `DataDirectory::Open` initializes a data directory.
+
+**Fix.** Open; none was built.
+
+**Test.** `tests/known_bugs/scripts/replaced_disk_is_never_used.sh`, an expected failure.
