@@ -15,3 +15,6 @@ has a further field for the trampoline's address. If the call had ended by itsel
 can consume a socket's pending error. Calls with an array of buffers stay open (`fork_shortens_blocked_recvmsg.sh`).
 
 **Test.** `tests/state/partial_transfers.c`. It failed on the old code.
+
+**Review.** `continued_transfer_loses_connection_reset` (area `review_late`) showed that the lost error needs no race: a continued `recv`
+consumed a later reset, and the stream seemed to end normally. That is worse than a partial count, so the fix is undone for `recv`, which is open again.

@@ -154,10 +154,12 @@ bool TaskService::RecordOutcome(const TaskQueue& queue) {
     }
     return true;
   };
-  return std::ranges::none_of(queue.GetForkIds(), [&](const std::string& fork_id) {
-    const auto state = context_.forks.ReadFork(fork_id, GetStoreDeadline());
-    // A final state never changes.
-    if (!state.ok() || !MayRunClones(*state)) return absl::IsUnavailable(state.status());
+  const std::set<std::string> fork_ids = queue.GetForkIds();
+  return std::ranges::none_of(fork_ids, [&](const std::string& fork_id) {
+    if (fork_ids.size() > 1) {  // Another fork's work never changes a final state.
+      const auto state = context_.forks.ReadFork(fork_id, GetStoreDeadline());
+      if (!state.ok() || !MayRunClones(*state)) return absl::IsUnavailable(state.status());
+    }
     return absl::IsUnavailable(
         context_.forks.UpdateRecord(fork_id, set_outcome, GetStoreDeadline()).status());
   });
@@ -165,6 +167,7 @@ bool TaskService::RecordOutcome(const TaskQueue& queue) {
 
 void TaskService::KillRunningClones(const std::string& fork_id) {
   const auto try_kill = [&]() -> absl::Status {
+    RecordOutcomes(fork_id);
     FF_ASSIGN_OR_RETURN(const ForkState state,
                         context_.forks.ReadFork(fork_id, GetStoreDeadline()));
     if (!MayRunClones(state)) return absl::OkStatus();

@@ -118,8 +118,16 @@ os.register_at_fork(after_in_child=lambda: os.write(1, b"%d\\n" % os.getpid()))
 print(*flockfork.imap(abs, [-7], timeout=600))
 """)
     child_pid = int(process.stdout.readline())
-    # After its capture, the child polls for the reply.
-    wait_until(lambda: Path(f"/proc/{child_pid}/syscall").read_text().startswith("7 "))
+
+    def is_polling_for_reply():  # The capture polls too, but not through glibc.
+        fields = Path(f"/proc/{child_pid}/syscall").read_text().split()
+        maps = Path(f"/proc/{child_pid}/maps").read_text().splitlines()
+        bounds = [line.split()[0].split("-") for line in maps if "/libc.so" in line]
+        return fields[0] == "7" and any(
+            int(start, 16) <= int(fields[-1], 16) < int(end, 16) for start, end in bounds
+        )
+
+    wait_until(is_polling_for_reply)
     os.kill(child_pid, signal.SIGSTOP)
     blocker.communicate()
     wait_until(lambda: pool.read_daemon_log("host0").count(" committed clone_count") == 2)

@@ -1,26 +1,17 @@
-/* The pause of a fork does not shorten another thread's blocked write or receive, and such a thread
- * can still be cancelled. */
-#include <sys/socket.h>
-
+/* The pause of a fork does not shorten another thread's blocked write, and such a thread can still
+ * be cancelled. */
 #include "state.h"
 
 enum { kSize = kMebibyte };
 static char *source, *destination;
-static int pipes[2][2], sockets[2];
-static atomic_int tids[3];
-static pthread_t threads[3];
+static int pipes[2][2];
+static atomic_int tids[2];
+static pthread_t threads[2];
 
 static void* write_buffer(void* fds) {
   tids[fds == pipes[0] ? 0 : 1] = gettid();
   EXPECT(write(((int*)fds)[1], source, kSize) == kSize);
   return NULL;
-}
-
-static void* receive_text(void* argument) {
-  char text[3] = "";
-  tids[2] = gettid();
-  EXPECT(recv(sockets[0], text, 2, MSG_WAITALL) == 2 && strcmp(text, "ab") == 0);
-  return argument;
 }
 
 static void verify(bool is_clone) {
@@ -30,8 +21,8 @@ static void verify(bool is_clone) {
     EXPECT(read_bytes > 0);
   }
   EXPECT(has_pattern(destination, kSize, 1));
-  EXPECT(pthread_cancel(threads[1]) == 0 && write(sockets[1], "b", 1) == 1);
-  for (int index = 0; index < 3; ++index) EXPECT(pthread_join(threads[index], NULL) == 0);
+  EXPECT(pthread_cancel(threads[1]) == 0);
+  for (int index = 0; index < 2; ++index) EXPECT(pthread_join(threads[index], NULL) == 0);
 }
 
 int main(void) {
@@ -39,9 +30,8 @@ int main(void) {
   destination = map_memory(kSize, MAP_SHARED, -1); /* Makes FF_FORK_CALLING_THREAD pause too. */
   fill_pattern(source, kSize, 1);
   EXPECT(pipe(pipes[0]) == 0 && pipe(pipes[1]) == 0);
-  EXPECT(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0 && write(sockets[1], "a", 1) == 1);
-  for (int index = 0; index < 3; ++index) {
-    threads[index] = start_thread(index < 2 ? write_buffer : receive_text, pipes[index % 2]);
+  for (int index = 0; index < 2; ++index) {
+    threads[index] = start_thread(write_buffer, pipes[index]);
     wait_until_thread_sleeps(&tids[index]);
   }
   const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};

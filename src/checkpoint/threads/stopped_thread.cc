@@ -1,14 +1,12 @@
 #include "checkpoint/threads/stopped_thread.h"
 
 #include <linux/rseq.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstring>
 #include <string>
 
-#include "base/pidfd.h"
 #include "checkpoint/agent/trampoline_frame.h"
 #include "checkpoint/agent/trampolines.h"
 #include "checkpoint/threads/restarted_call.h"
@@ -47,22 +45,11 @@ void RewindSyscall(user_regs_struct& registers, uint64_t number) {
   registers.orig_rax = kNoSyscall;
 }
 
-bool IsStreamSocket(pid_t pid, int guest_fd) {
-  const absl::StatusOr<UniqueFd> pidfd = OpenPidfd(pid);
-  if (!pidfd.ok()) return false;
-  const absl::StatusOr<UniqueFd> socket = DuplicateRemoteFd(pidfd->Get(), guest_fd);
-  int type = 0;
-  socklen_t size_bytes = sizeof type;
-  return socket.ok() && getsockopt(socket->Get(), SOL_SOCKET, SO_TYPE, &type, &size_bytes) == 0 &&
-         type == SOCK_STREAM;
-}
-
-// Whether a call that waits for all its bytes is about to return a part of them.
-bool IsPartialTransfer(pid_t pid, const user_regs_struct& registers) {
+// Whether a write is about to return a part of its bytes. A receive is not continued, because the
+// second call could consume the socket's error, which the sum of both cannot report.
+bool IsPartialTransfer(const user_regs_struct& registers) {
   if (static_cast<int64_t>(registers.rax) <= 0 || registers.rax >= registers.rdx) return false;
-  if (registers.orig_rax == SYS_write || registers.orig_rax == SYS_sendto) return true;
-  return registers.orig_rax == SYS_recvfrom && static_cast<int>(registers.r10) == MSG_WAITALL &&
-         IsStreamSocket(pid, static_cast<int>(registers.rdi));
+  return registers.orig_rax == SYS_write || registers.orig_rax == SYS_sendto;
 }
 
 void MakeSyscallRestart(const Tracee& tracee, user_regs_struct& registers) {
@@ -102,7 +89,7 @@ absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, Tim
 }
 
 void StoppedThread::ContinuePartialTransfer(pid_t pid, uint64_t query_address) {
-  if (!IsPartialTransfer(pid, registers_)) return;
+  if (!IsPartialTransfer(registers_)) return;
   const std::string_view own_code(flockfork_transfer_trampoline, flockfork_transfer_trampoline_end);
   const uint64_t address = reinterpret_cast<uint64_t>(own_code.data()) +
                            (query_address - GetTrampolines().query_address);
