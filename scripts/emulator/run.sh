@@ -11,7 +11,7 @@
 #   --huge-pages MODE        always (the default, as in Debian), madvise or never
 #   --service-manager NAME   none (the default), or systemd, which has only the units in
 #                            /run/systemd/system
-#   --timeout-seconds COUNT  Default: 1800
+#   --timeout-seconds COUNT  Default: 3000
 #
 # The command starts in the current directory and sees the machine's files read-only. /tmp is an
 # empty ext4 file system, and /run and /dev/shm are empty too. There is no network device and no
@@ -27,7 +27,7 @@ core_count=1
 memory_mib=3072
 huge_page_mode=always
 service_manager=none
-timeout_seconds=1800
+timeout_seconds=3000
 
 fail_usage() {
   echo "$0: $1; the usage is at the top of this script" >&2
