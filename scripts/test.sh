@@ -77,10 +77,15 @@ run_sanitize_stage() {
 
 run_fuzz_stage() {
   wait_for_background_job fuzz
+  local -A fuzzer_pids
   for fuzzer in build-fuzz/fuzzers/*_fuzzer; do
-    echo "--- $fuzzer"
     "$fuzzer" -max_total_time="$FUZZ_SECONDS" -verbosity=0 -print_final_stats=1 -print_funcs=0 \
-      -artifact_prefix=build-fuzz/ >"$fuzzer.log" 2>&1 || { cat "$fuzzer.log" && false; }
+      -artifact_prefix=build-fuzz/ >"$fuzzer.log" 2>&1 &
+    fuzzer_pids[$fuzzer]=$!
+  done
+  for fuzzer in "${!fuzzer_pids[@]}"; do
+    echo "--- $fuzzer"
+    wait "${fuzzer_pids[$fuzzer]}" || { cat "$fuzzer.log" && false; }
     grep number_of_executed_units "$fuzzer.log"
   done
 }

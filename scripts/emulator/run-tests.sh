@@ -20,9 +20,6 @@ huge_page_modes=("$@")
 emulator_count=$(($(awk '/^MemTotal:/ { print $2 }' /proc/meminfo) / EMULATOR_MEMORY_KIB))
 ((emulator_count <= FLOCKFORK_JOB_COUNT)) || emulator_count=$FLOCKFORK_JOB_COUNT
 ((emulator_count > 0)) || emulator_count=1
-shard_count=$((emulator_count / ${#huge_page_modes[@]} - ${#UNIT_TEST_NAMES[@]}))
-# Fewer shards could each exceed the emulator's timeout.
-((shard_count >= 4)) || shard_count=4
 
 # Waits until at most $1 emulators run.
 wait_for_job_count() {
@@ -52,9 +49,14 @@ list_tests() {
 
 scripts/emulator/run.sh uname --kernel-name --kernel-release --kernel-version
 scripts/emulator/run.sh build/tests/guests/compare_exchange_flags
-test_ids=$(list_tests "(emulated or emulated_only) and not emulated_systemd")
+test_ids=$(list_tests "(emulated or emulated_only) and not emulated_systemd and not emulated_long")
+long_test_ids=$(list_tests emulated_long)
 parallel_test_ids=$(list_tests emulated_parallel)
 systemd_test_ids=$(list_tests emulated_systemd)
+# The unit tests are short, so the last shards take over their emulators.
+shard_count=$(((emulator_count - 1) / ${#huge_page_modes[@]} - $(wc --lines <<<"$long_test_ids")))
+# Fewer shards could each exceed the emulator's timeout.
+((shard_count >= 4)) || shard_count=4
 rm -rf "$LOG_DIRECTORY"
 mkdir "$LOG_DIRECTORY"
 
@@ -62,14 +64,17 @@ mapfile -t shard_ids <<<"$systemd_test_ids"
 start_job "${huge_page_modes[0]}" systemd --service-manager systemd --memory-mib 1536 \
   "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
 for mode in "${huge_page_modes[@]}"; do
+  while read -r test_id; do
+    start_job "$mode" "${test_id##*::}" "${PYTEST[@]}" --verbose "$test_id"
+  done <<<"$long_test_ids"
+  for name in "${UNIT_TEST_NAMES[@]}"; do start_job "$mode" "$name" "build/tests/$name"; done
+done
+for mode in "${huge_page_modes[@]}"; do
   for ((shard_number = 1; shard_number <= shard_count; ++shard_number)); do
     mapfile -t shard_ids < <(sed --quiet "$shard_number~${shard_count}p" <<<"$test_ids")
     ((${#shard_ids[@]} > 0)) || break
     start_job "$mode" "shard$shard_number" "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
   done
-done
-for mode in "${huge_page_modes[@]}"; do
-  for name in "${UNIT_TEST_NAMES[@]}"; do start_job "$mode" "$name" "build/tests/$name"; done
 done
 mapfile -t shard_ids <<<"$parallel_test_ids"
 core_count=$((FLOCKFORK_JOB_COUNT < 4 ? FLOCKFORK_JOB_COUNT : 4))

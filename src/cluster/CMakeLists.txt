@@ -11,7 +11,7 @@ flockfork_add_library(cluster
   LIBRARIES ff_checkpoint ff_config ff_control_proto ff_guest_error ff_metrics ff_paging
             ff_restore ff_results ff_rpc ff_slurm ff_store)
 flockfork_add_test(cluster
-  SOURCES ${test_sources} LIBRARIES ff_cluster ff_paging_testing ff_store_testing)
+  SOURCES ${test_sources} LIBRARIES ff_cluster ff_paging_testing ff_store_testing SHARD_COUNT 2)
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_agent_guest(cluster host/testing/echo_guest.cc)
 endif()

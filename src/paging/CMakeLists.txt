@@ -8,4 +8,4 @@ if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(paging_testing
     SOURCES testing/fake_transport.cc testing/test_clone.cc LIBRARIES ff_paging)
 endif()
-flockfork_add_test(paging SOURCES ${test_sources} LIBRARIES ff_paging_testing)
+flockfork_add_test(paging SOURCES ${test_sources} LIBRARIES ff_paging_testing SHARD_COUNT 4)

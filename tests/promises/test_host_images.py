@@ -122,6 +122,7 @@ def swap_and_compact_memory():
 
 
 @pytest.mark.emulated_only
+@pytest.mark.emulated_long
 def test_changes_survive_swap_compaction_and_collapse(create_pool, create_client):
     client = create_client(create_pool(len(HOSTS)))
     names = ("pswpin", "pgmigrate_success", "thp_collapse_alloc")

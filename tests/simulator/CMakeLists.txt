@@ -10,5 +10,5 @@ target_link_libraries(liveness_simulator PRIVATE ff_simulator)
 
 flockfork_add_test(simulator
   SOURCES distribution_test.cc failover_test.cc implosion_test.cc liveness_test.cc overload_test.cc
-  LIBRARIES ff_simulator SHARD_COUNT 6)
+  LIBRARIES ff_simulator SHARD_COUNT 23)
 flockfork_add_fuzzer(datagram SOURCES datagram_fuzzer.cc LIBRARIES ff_simulator)

@@ -87,7 +87,13 @@ def run_program(pool, directory, name, *arguments):
     return result.stdout
 
 
-@pytest.mark.parametrize("name", sorted(set(PROGRAM_NAMES) - PROGRAMS_WITH_OWN_TEST))
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=pytest.mark.emulated_long) if name == "sparse_memory" else name
+        for name in sorted(set(PROGRAM_NAMES) - PROGRAMS_WITH_OWN_TEST)
+    ],
+)
 def test_state_survives_the_fork(shared_pool, tmp_path, name):
     run_program(shared_pool, tmp_path, name)
 
