@@ -24,6 +24,11 @@ Cost: a second `fork(2)` for each `map`, a SHA-256 of up to 256 MiB of shared me
 overwrites during the job. A parent with more shared memory no longer survives a daemon restart. A change that is undone before the
 comparison goes unseen.
 
+An auditor (a model) noted that the limit also hit a read-only index in `/dev/shm`, with which 0.4.0 survived the restart. Such a file is
+now not hashed: a lease shows that it has no writer, and inotify that none has come and gone. Hashing without a limit was not built, since
+SHA-256 of 3 GB would take about half of the 5 s in which clones must start, in every call. Writable shared memory keeps the limit.
+`test_job_with_a_large_index_on_tmpfs_forks_again` failed before this change.
+
 **Test.** `test_remaining_items_see_the_state_of_the_call` and `test_changed_shared_state_fails_the_job` in
 `tests/pool/test_python_map_recovery.py`, and `test_call_without_clones_consumes_scratch_marks` in `tests/pool/test_python_package.py`. All
 failed on 0.4.0.

@@ -7,19 +7,15 @@ import fcntl
 import hashlib
 import mmap
 import os
-import signal
 import stat
-import struct
 from collections.abc import Iterator
 from pathlib import Path
 
 from ._mappings import MemoryMapping, read_mappings
+from ._write_detection import WriterMonitor, protect_dirty_pages
 from .errors import create_error
 
 _MAX_HASHED_BYTES = 256 << 20
-_FS_IOC_FIEMAP = 0xC020660B
-# A struct fiemap for the first byte, with FIEMAP_FLAG_SYNC.
-_WRITEBACK_REQUEST = struct.pack("2Q4I", 0, 1, 1, 0, 0, 0)
 _read_residency = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p)(
     ("mincore", ctypes.CDLL(None))
 )
@@ -95,27 +91,8 @@ def _list_tmpfs_devices() -> set[int]:
     return {os.makedev(int(major), int(minor)) for major, minor in numbers}
 
 
-def _protect_dirty_pages(fd: int) -> None:
-    """Makes the next write through any mapping set the file's timestamps."""
-    with contextlib.suppress(OSError):  # The lease shows that the file has no writer.
-        fcntl.fcntl(fd, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-        return
-    fcntl.ioctl(fd, _FS_IOC_FIEMAP, _WRITEBACK_REQUEST)
-
-
-def _read_file_version(path: bytes, status: os.stat_result, hashed_devices: set[int]) -> object:
-    digest = hashlib.sha256()
-    if status.st_dev in hashed_devices and status.st_size > _MAX_HASHED_BYTES:
-        raise OSError(f"{os.fsdecode(path)} has over 256 MiB on tmpfs, which may have changed")
-    with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
-        if status.st_dev in hashed_devices:
-            while chunk := file.read(1 << 20):
-                digest.update(chunk)
-        else:
-            _protect_dirty_pages(file.fileno())
-    return status.st_size, status.st_mtime_ns, digest.digest()
+def _is_too_large_to_hash(status: os.stat_result, hashed_devices: set[int]) -> bool:
+    return status.st_dev in hashed_devices and status.st_size > _MAX_HASHED_BYTES
 
 
 class SharedState:
@@ -128,6 +105,7 @@ class SharedState:
             for mapping in read_mappings()
             if mapping.name.startswith(b"/") and not mapping.is_semaphore
         ]
+        self._writer_monitor = WriterMonitor()
         self._error: OSError | None = None
         try:
             self._versions = dict(self._read_versions())
@@ -145,18 +123,28 @@ class SharedState:
         except OSError as error:
             raise create_error(errno.ESTALE, f"the job cannot fork again: {error}") from None
 
+    def _read_file_version(
+        self, path: bytes, status: os.stat_result, hashed_devices: set[int]
+    ) -> object:
+        digest = hashlib.sha256()
+        if _is_too_large_to_hash(status, hashed_devices):
+            self._writer_monitor.check_no_writer(path)
+        else:
+            with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+                if status.st_dev in hashed_devices:
+                    while chunk := file.read(1 << 20):
+                        digest.update(chunk)
+                else:
+                    protect_dirty_pages(file.fileno())
+        return status.st_size, status.st_mtime_ns, digest.digest()
+
     def _read_versions(self) -> Iterator[tuple[str, object]]:
         tmpfs_devices = _list_tmpfs_devices()  # No write through a mapping sets timestamps there.
         for fd in self._fds:
-            version = _read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), tmpfs_devices)
+            version = self._read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), tmpfs_devices)
             yield f"the file of descriptor {fd}", (version, os.lseek(fd, 0, os.SEEK_CUR))
-        shared_mappings = list(filter(_is_shared_memory, self._mappings))
-        if sum(len(mapping.addresses) for mapping in shared_mappings) > _MAX_HASHED_BYTES:
-            raise OSError("the parent has over 256 MiB of shared memory, which may have changed")
-        for mapping in shared_mappings:
-            name = f"the shared memory {os.fsdecode(mapping.name)} at {mapping.addresses.start:#x}"
-            yield name, _hash_memory(mapping)
         code_paths = {mapping.name for mapping in self._mappings if b"x" in mapping.permissions}
+        monitored_files = set()
         for path, inode in {(mapping.name, mapping.inode) for mapping in self._mappings}:
             try:
                 status = os.stat(path)
@@ -164,4 +152,17 @@ class SharedState:
                 continue
             if status.st_ino == inode and stat.S_ISREG(status.st_mode):
                 devices = set() if path in code_paths else tmpfs_devices
-                yield f"the file {os.fsdecode(path)}", _read_file_version(path, status, devices)
+                version = self._read_file_version(path, status, devices)
+                yield f"the file {os.fsdecode(path)}", version
+                if _is_too_large_to_hash(status, devices):
+                    monitored_files.add((path, inode))
+        shared_mappings = [
+            mapping
+            for mapping in filter(_is_shared_memory, self._mappings)
+            if (mapping.name, mapping.inode) not in monitored_files
+        ]
+        if sum(len(mapping.addresses) for mapping in shared_mappings) > _MAX_HASHED_BYTES:
+            raise OSError("the parent has over 256 MiB of shared memory, which may have changed")
+        for mapping in shared_mappings:
+            name = f"the shared memory {os.fsdecode(mapping.name)} at {mapping.addresses.start:#x}"
+            yield name, _hash_memory(mapping)

@@ -100,6 +100,38 @@ def test_mapped_write_of_another_process_fails_the_job(run_script, directory):
     """)
 
 
+LARGE_TMPFS_FILE_SETUP = """
+        import mmap, tempfile
+        directory = tempfile.TemporaryDirectory(dir="/dev/shm")
+        path = pathlib.Path(directory.name, "index")
+        path.write_bytes(b"1")
+        os.truncate(path, 300 << 20)
+        file = path.open("rb")
+        index = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+"""
+
+
+def test_job_with_a_large_index_on_tmpfs_forks_again(run_script):
+    run_script(LARGE_TMPFS_FILE_SETUP + """
+        assert map_across_restart(lambda: index[:1], int) == [b"1", b"1"]
+    """)
+
+
+@pytest.mark.parametrize("ending", ["writers.append(memory)", "memory.close()"])
+def test_mapped_write_to_a_large_file_on_tmpfs_fails_the_job(run_script, ending):
+    run_script(LARGE_TMPFS_FILE_SETUP + f"""
+        writers = []
+        def write_value():
+            with path.open("r+b") as writable_file:
+                memory = mmap.mmap(writable_file.fileno(), 1)
+            assert memory[:1] == b"1"  # After this read fault, the write sets no timestamp.
+            memory[:1] = b"2"
+            {ending}
+        with raises(flockfork.FlockforkError, match="may have had a writer"):
+            map_across_restart(lambda: index[:1], write_value)
+    """)
+
+
 def test_accepted_job_forks_again_on_a_draining_host(run_script):
     run_script("""
         def drain_host():
