@@ -85,6 +85,7 @@ class _ForwardedBuffer(_ForwardedFile, io.BufferedIOBase):
 class _ForwardedStream(_ForwardedFile, io.TextIOBase):
     encoding = "utf-8"
     buffer: _ForwardedBuffer
+    name: object
 
     def write(self, text: str) -> int:
         return self.forward_data(str.__str__(text))
@@ -139,6 +140,8 @@ class CloneOutput:
         """Other objects refer to the old stream, or to its bound methods as a csv.writer does."""
         old_stream: Any = self._streams[fd]
         stream = _ForwardedStream(fd, partial(self._record_call, fd))
+        with contextlib.suppress(AttributeError, ValueError):
+            stream.name = old_stream.name
         layers: list[tuple[Any, _ForwardedFile]] = [(old_stream, stream)]
         if isinstance(old_stream, io.TextIOWrapper):
             with contextlib.suppress(ValueError):  # It is closed.

@@ -578,6 +578,7 @@ def test_jupyter_kernel(run_script):
                 ("flockfork.map(logging.warning, ['text']);", "WARNING:root:text\\n"),
                 ("flockfork.map(lambda n: 1 / n, [0])", "ZeroDivisionError"),
                 ("flockfork.map(lambda _: input(), [0])", "StdinNotImplementedError"),
+                ("flockfork.map(lambda _: sys.stdout.name, [0])", "['stdout']"),
             ]:
                 assert (actual := execute_cell(code)) == expected, (code, actual)
             start_thread(interrupt_job)
