@@ -3,7 +3,10 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -141,10 +144,24 @@ absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
   return absl::OkStatus();
 }
 
+// Whether `path` now leads to another directory than `directory`. Asks no file server.
+bool IsCoveredByMount(pid_t pid, const std::string& path, const DirectoryIdentity& directory) {
+  const absl::StatusOr<UniqueFd> root = OpenProcFile(pid, "root", O_PATH);
+  if (!root.ok()) return false;
+  const open_how how{.flags = O_PATH | O_CLOEXEC,
+                     .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
+  const UniqueFd file(
+      static_cast<int>(syscall(SYS_openat2, root->Get(), path.c_str(), &how, sizeof how)));
+  return file.IsValid() && ReadDirectoryIdentity(file.Get(), "") != directory;
+}
+
 absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_working_directory(), ReadProcLink(pid, "cwd"));
   const DirectoryIdentity directory =
       ReadDirectoryIdentity(AT_FDCWD, GetProcPath(pid, "cwd").c_str());
+  if (IsCoveredByMount(pid, descriptor.working_directory(), directory)) {
+    descriptor.mutable_working_directory()->append(" (deleted)");  // No path leads to it either.
+  }
   descriptor.set_working_directory_inode(directory.inode);
   descriptor.set_working_directory_birth_time_ns(directory.birth_time_ns);
   FF_ASSIGN_OR_RETURN(*descriptor.mutable_executable_path(), ReadProcLink(pid, "exe"));

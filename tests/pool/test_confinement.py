@@ -123,6 +123,15 @@ def test_working_directory_below_a_private_one_stays_usable(site):
     assert_results(site, prefix, expected_results, is_root=True)
 
 
+def test_working_directory_is_not_the_mount_that_covers_it(site):
+    script = "cd ../data; mount -nB ../secret ../data"
+    probe = "read:file"
+    command = [*site.format_mount_namespace(script), site.probe_path, probe]
+    report = parse_report(site.run_command("run", "--", *command, is_root=True).stdout)
+    assert report.pop("parent") != {probe: "secret OK"}
+    assert list(report.values()) == [{probe: "ENOENT"}] * 3
+
+
 def test_deleted_working_directory_does_not_lead_out(site):
     script = 'cd "$(mktemp -d)"; rmdir "$PWD"; exec "$@"'
     prefix = site.format_bubblewrap("sh", "-ec", script, "sh")
