@@ -128,8 +128,7 @@ class GuestSession {
       case Operation::kReadResult:
         return ServeReadResult(*member);
       case Operation::kKillClones:
-        tasks_.RecordOutcomes(request_.fork_id);
-        return ReplyIfOk(member->KillClones());
+        return ServeKillClones(*member);
       case Operation::kCloseCluster:
         return ServeClose(*member);
       default:
@@ -369,6 +368,14 @@ class GuestSession {
   absl::Status ServeJoinClones(LocalMember& member) {
     FF_ASSIGN_OR_RETURN(const size_t succeeded_count, member.JoinClones(limit_));
     return connection_.SendReply(static_cast<int64_t>(succeeded_count));
+  }
+
+  absl::Status ServeKillClones(LocalMember& member) {
+    const TimePoint deadline = Clock::now() + 10s;
+    absl::Status status = tasks_.RecordOutcomes(request_.fork_id);
+    while (!status.ok() && Clock::now() < deadline)
+      status = tasks_.RecordOutcomes(request_.fork_id);
+    return ReplyIfOk(status.ok() ? member.KillClones() : status);
   }
 
   absl::Status ServeReadResult(LocalMember& member) {

@@ -83,6 +83,23 @@ etcd::TxnRequest RequireNoRemoval(etcd::TxnRequest request, const std::string& f
   return request;
 }
 
+// Returns the condition under which `record` may replace that of `state`. Besides the clones' own
+// states, only their number and task_outcome determine the fork's state. So these two change only
+// while it is RUNNING, and a final state never changes.
+absl::StatusOr<std::optional<etcd::Comparison>> RequireUndecidedOutcome(const ForkState& state,
+                                                                        const ForkRecord& record) {
+  if (IsLaunching(state.record) || (record.clone_hosts_size() == state.record.clone_hosts_size() &&
+                                    record.task_outcome() == state.record.task_outcome())) {
+    return std::nullopt;
+  }
+  const std::optional<uint32_t> clone_id = FindRunningClone(state);
+  if (!state.IsCommitted() || !clone_id) {
+    return absl::AbortedError("cannot add clones or set task_outcome, because the fork is final");
+  }
+  return RequireRevision(GetMemberKey(record.fork_id(), *clone_id),
+                         state.member_revisions[*clone_id]);
+}
+
 }  // namespace
 
 proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
@@ -165,13 +182,7 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
 
 absl::Status ForkStore::ReplaceRecord(const ForkState& state, const ForkRecord& record,
                                       TimePoint deadline) {
-  std::optional<etcd::Comparison> condition;
-  if (record.clone_hosts_size() > state.record.clone_hosts_size()) {
-    const std::optional<uint32_t> clone_id = FindRunningClone(state);
-    if (!clone_id) return absl::AbortedError("cannot add clones, because every clone is final");
-    condition = RequireRevision(GetMemberKey(record.fork_id(), *clone_id),
-                                state.member_revisions[*clone_id]);
-  }
+  FF_ASSIGN_OR_RETURN(const auto condition, RequireUndecidedOutcome(state, record));
   return WriteRecord(record, state.record_revision, /*lease_id=*/0, deadline, condition).status();
 }
 
@@ -229,7 +240,9 @@ absl::StatusOr<ForkState> ForkStore::UpdateRecord(const std::string& fork_id,
     ForkRecord record = state.record;
     FF_ASSIGN_OR_RETURN(const bool is_changed, mutate(record));
     if (!is_changed) return state;
-    const auto revision = WriteRecord(record, state.record_revision, /*lease_id=*/0, deadline);
+    FF_ASSIGN_OR_RETURN(const auto condition, RequireUndecidedOutcome(state, record));
+    const auto revision =
+        WriteRecord(record, state.record_revision, /*lease_id=*/0, deadline, condition);
     if (ShouldRetry(revision.status(), deadline)) continue;
     FF_ASSIGN_OR_RETURN(state.record_revision, revision);
     state.record = std::move(record);

@@ -82,7 +82,8 @@ class ForkStore {
 
   // Read-modify-write loops that return the state after the write, as ReadFork and ReadMember
   // would, but with the read's `revision`. The write takes effect only if the fork record is still
-  // the one that `mutate` saw.
+  // the one that `mutate` saw. UpdateRecord returns Aborted for a change of the task_outcome or the
+  // number of clones of a fork whose overall state is final.
   absl::StatusOr<ForkState> UpdateRecord(const std::string& fork_id, const RecordMutation& mutate,
                                          TimePoint deadline);
   absl::StatusOr<ForkState> UpdateMember(const std::string& fork_id, uint32_t member_id,

@@ -99,6 +99,17 @@ TEST_F(ForkStoreTest, AddsNoCloneAfterEveryCloneIsFinal) {
   ASSERT_OK(store_.ReplaceRecord(stale_state, MakeTestRecord("f", 2), deadline_));
 }
 
+TEST_F(ForkStoreTest, TaskOutcomeDoesNotChangeAStateThatBecomesFinalDuringTheUpdate) {
+  CreateFork(MakeTestRecord("f", 2));
+  const auto set_outcome = [this](ForkRecord& record) {
+    EXPECT_OK(store_.FailRunningClones("f", "crashed", deadline_).status());
+    record.set_task_outcome(ForkRecord::TASKS_COMPLETE);
+    return true;
+  };
+  EXPECT_EQ(store_.UpdateRecord("f", set_outcome, deadline_).status().code(), StatusCode::kAborted);
+  EXPECT_EQ(ReadFork().GetOverallState(), proto::ForkSummary::FAILED);
+}
+
 TEST_F(ForkStoreTest, ConcurrentUpdatesAllTakeEffect) {
   CreateFork(MakeTestRecord("f", 1));
   const auto set_bit = [](size_t index, const ForkRecord&, MemberRecord& member) {

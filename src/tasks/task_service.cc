@@ -44,12 +44,17 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
   standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;
-    bool is_recorded = false;
+    const auto record_outcomes = [&] {
+      for (const std::string& fork_id : queue->GetForkIds()) {
+        while (!RecordOutcome(*queue, fork_id).ok())
+          std::this_thread::sleep_for(kOwnerCheckInterval);
+      }
+    };
     RunQueue(*queue, [&] {
       const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
-      if (!is_recorded && queue->IsComplete()) {
+      if (!is_complete && queue->IsComplete()) {
         is_complete = true;
-        is_recorded = RecordOutcome(*queue);
+        record_outcomes();
         queue->ReleaseWorkers();
       }
       return is_owner_present;
@@ -57,8 +62,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     CloseStandaloneQueue(queue_id);
     // Connected workers end their clones earlier, and can end them as succeeded.
     const TimePoint kill_time = Clock::now() + (is_complete ? 2 * kExitTimeout : 0s);
-    // A fork can have been attached after the last task, or etcd can have been down.
-    while (is_complete && !RecordOutcome(*queue)) std::this_thread::sleep_for(kOwnerCheckInterval);
+    if (is_complete) record_outcomes();  // A fork can have been attached after the last task.
     const std::set<std::string> fork_ids = queue->GetForkIds();
     queue.reset();
     std::this_thread::sleep_until(kill_time);
@@ -76,7 +80,7 @@ void TaskService::CloseStandaloneQueue(uint64_t queue_id) {
   closed_queues_[{entry.mapped().owner.uid, queue_id}] = entry.mapped().queue;
 }
 
-void TaskService::RecordOutcomes(const std::string& fork_id) {
+absl::Status TaskService::RecordOutcomes(const std::string& fork_id) {
   std::vector<std::shared_ptr<TaskQueue>> queues;
   {
     const absl::MutexLock lock(&mutex_);
@@ -85,8 +89,9 @@ void TaskService::RecordOutcomes(const std::string& fork_id) {
   }
   for (const std::shared_ptr<TaskQueue>& queue : queues) {
     if (queue && queue->IsComplete() && queue->GetForkIds().contains(fork_id))
-      RecordOutcome(*queue);
+      FF_RETURN_IF_ERROR(RecordOutcome(*queue, fork_id));
   }
+  return absl::OkStatus();
 }
 
 std::optional<TaskService::StandaloneQueue> TaskService::FindStandaloneEntry(uint64_t queue_id) {
@@ -133,14 +138,13 @@ bool TaskService::IsParentPresent(const std::string& fork_id) const {
 void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present) {
   pthread_setname_np(pthread_self(), "ff-task-queue");
   while (is_owner_present()) {
-    std::this_thread::sleep_until(
-        std::min(queue.RunDueActions(), Clock::now() + kOwnerCheckInterval));
+    queue.WaitForCompletion(std::min(queue.RunDueActions(), Clock::now() + kOwnerCheckInterval));
   }
   queue.EndQueue(MakeGuestError(EINVAL, "the task queue is closed"));
   for (const std::string& fork_id : queue.GetForkIds()) recorder_.FinishFork(fork_id);
 }
 
-bool TaskService::RecordOutcome(const TaskQueue& queue) {
+absl::Status TaskService::RecordOutcome(const TaskQueue& queue, const std::string& fork_id) {
   const auto outcome = queue.HasCancelledTask() ? proto::ForkRecord::TASK_CANCELLED
                                                 : proto::ForkRecord::TASKS_COMPLETE;
   const auto set_outcome = [outcome](proto::ForkRecord& record) {
@@ -154,20 +158,14 @@ bool TaskService::RecordOutcome(const TaskQueue& queue) {
     }
     return true;
   };
-  const std::set<std::string> fork_ids = queue.GetForkIds();
-  return std::ranges::none_of(fork_ids, [&](const std::string& fork_id) {
-    if (fork_ids.size() > 1) {  // Another fork's work never changes a final state.
-      const auto state = context_.forks.ReadFork(fork_id, GetStoreDeadline());
-      if (!state.ok() || !MayRunClones(*state)) return absl::IsUnavailable(state.status());
-    }
-    return absl::IsUnavailable(
-        context_.forks.UpdateRecord(fork_id, set_outcome, GetStoreDeadline()).status());
-  });
+  absl::Status status =
+      context_.forks.UpdateRecord(fork_id, set_outcome, GetStoreDeadline()).status();
+  return absl::IsUnavailable(status) ? status : absl::OkStatus();
 }
 
 void TaskService::KillRunningClones(const std::string& fork_id) {
   const auto try_kill = [&]() -> absl::Status {
-    RecordOutcomes(fork_id);
+    FF_RETURN_IF_ERROR(RecordOutcomes(fork_id));
     FF_ASSIGN_OR_RETURN(const ForkState state,
                         context_.forks.ReadFork(fork_id, GetStoreDeadline()));
     if (!MayRunClones(state)) return absl::OkStatus();
@@ -268,9 +266,10 @@ size_t TaskService::CountUsedQueues() {
 
 proto::TaskDemand TaskService::ReadDemand(const proto::ReadTaskDemandRequest& request) {
   const auto queue = FindQueue(request.queue_id(), request.header().fork_id(), request.owner_uid());
-  if (queue.ok()) return (*queue)->ReadDemand(request);
-  proto::TaskDemand demand;
-  demand.set_has_ended(true);
+  proto::TaskDemand demand = queue.ok() ? (*queue)->ReadDemand(request) : proto::TaskDemand();
+  if (!queue.ok() || demand.has_ended()) {
+    demand.set_has_ended(RecordOutcomes(request.header().fork_id()).ok());
+  }
   return demand;
 }
 
@@ -282,6 +281,7 @@ void TaskService::ServeWorkerConnection(UniqueFd socket) {
   if (!stream.ok()) {
     return spdlog::info("accepting a task stream failed: {}", stream.status().ToString());
   }
+  if (!RecordOutcomes(hello.fork_id).ok()) return;  // The worker connects again.
   const auto queue = FindQueue(hello.queue_id, hello.fork_id, hello.owner_uid);
   if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
   absl::ReleasableMutexLock lock(&mutex_);

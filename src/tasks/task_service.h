@@ -27,9 +27,9 @@ class TaskService {
   // Makes a fork of `owner_uid` end with the queue, at once if that has ended. Has no effect if the
   // queue belongs to another user.
   void AttachFork(uint64_t queue_id, const std::string& fork_id, uid_t owner_uid);
-  // Records the outcome of each complete standalone queue of the fork now. Call it before a kill,
-  // after which the fork would otherwise count as failed for a moment.
-  void RecordOutcomes(const std::string& fork_id);
+  // Records the outcome of the fork's standalone queue, if that is complete. A final fork keeps its
+  // state, so this must succeed before any step that ends its clones. Fails only with Unavailable.
+  absl::Status RecordOutcomes(const std::string& fork_id);
 
   // These two create their result on first use.
   absl::StatusOr<std::shared_ptr<TaskQueue>> GetParentQueue(const std::string& fork_id);
@@ -58,9 +58,8 @@ class TaskService {
   bool IsParentPresent(const std::string& fork_id) const;
   // Drives the timers of `queue` while `is_owner_present`, and then ends it.
   void RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present);
-  // Stores the outcome of a complete `queue` in the records of its forks. Returns false if that
-  // must be repeated.
-  bool RecordOutcome(const TaskQueue& queue);
+  // RecordOutcomes for a complete `queue`.
+  absl::Status RecordOutcome(const TaskQueue& queue, const std::string& fork_id);
   void KillRunningClones(const std::string& fork_id);
 
   const ClusterContext& context_;

@@ -1,6 +1,7 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
- * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill */
+ * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
+ * exit_before_receipt|close */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -119,6 +120,25 @@ static void kill_after_last_output(void) {
   EXPECT(getchar() != EOF && receive_output() == 1 && ff_kill_clones(cluster) == 0);
 }
 
+/* Its clone completes the task, and then exits with status 1 if `should_exit`, or else never.
+ * Prints the fork's ID, and receives the output and closes the queue after a line of standard
+ * input. */
+static void close_after_last_output(int should_exit) {
+  const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
+  ff_cluster* cluster = NULL;
+  if (ff_fork_for_task_queue(&options, 0, &address, &cluster) != 0) {
+    ff_task task;
+    EXPECT(ff_claim_task(cluster, &task, -1) == 1);
+    EXPECT(ff_complete_task(cluster, task.id, "", 0) == 0);
+    EXPECT(ff_send_message(cluster, 0, "", 0) == 0);
+    _exit(should_exit || pause());
+  }
+  EXPECT(ff_receive_message(cluster, NULL, NULL, 0, -1) == 0);
+  dprintf(STDOUT_FILENO, "%s\n", ff_get_fork_id(cluster));
+  EXPECT(getchar() != EOF && receive_output() == 1);
+  ff_close_cluster(queue);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
@@ -130,5 +150,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "redundant_run") == 0) end_redundant_run();
   if (strcmp(arguments[1], "queued") == 0) report_failed_start();
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
+  if (strcmp(arguments[1], "exit_before_receipt") == 0) close_after_last_output(1);
+  if (strcmp(arguments[1], "close") == 0) close_after_last_output(0);
   return 0;
 }

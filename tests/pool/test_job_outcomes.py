@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from local_pool import wait_until
@@ -49,6 +50,30 @@ def test_job_with_a_cancelled_task_fails(pool):
     fork_id = pool.read_json("forks")[0]["fork_id"]
     result = pool.run_command("wait", fork_id, check=False)
     assert result.returncode == 1 and "one of its tasks was cancelled" in result.stderr
+
+
+def test_final_state_stays_when_the_queue_completes_later(shared_pool):
+    guest = shared_pool.start_guest("standalone_queue", "exit_before_receipt")
+    fork_id = guest.stdout.readline().strip()
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
+    guest.communicate("\n")
+    assert guest.returncode == 0
+    time.sleep(1)  # The daemon handles the completion asynchronously.
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
+
+
+def test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds(create_pool):
+    pool = create_pool(2)
+    guest = pool.start_guest("standalone_queue", "close")
+    fork_id = guest.stdout.readline().strip()
+    pool.inject_fault("store0,store1,store2", "pause")
+    guest.communicate("\n")
+    assert guest.returncode == 0
+    time.sleep(7)  # Exceeds one call to etcd plus the exit timeout of a released clone.
+    assert "its task queue has ended" not in pool.read_daemon_log("host1")
+    pool.inject_fault("store0,store1,store2", "resume")
+    wait_until(lambda: pool.run_command("inspect", fork_id, check=False).returncode == 0)
+    pool.run_command("wait", fork_id)
 
 
 def test_queued_job_forks_again_after_the_loss_of_its_snapshot_or_daemon(pool, tmp_path):

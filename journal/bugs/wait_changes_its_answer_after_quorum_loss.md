@@ -1,0 +1,26 @@
+# `flockfork wait` exited 1 and later 0 for one fork
+
+**Found by** a tester (a model), area `review_late`, once, in a history with a 13 s loss of etcd's quorum.
+
+**Symptom.** A standalone queue completed during the outage. `wait` named a clone that had failed with `its task queue has
+ended`. Two seconds later the fork was listed as succeeded.
+
+**Cause.** Two mistakes. The queue released its workers although the write of its outcome had failed, so the clones' ends
+reached etcd first. And the outcome could be written to a final fork. The check against that, from
+`failed_fork_becomes_succeeded`, was a separate read, and `late_clone_hides_task_outcome` removed it for a queue with one
+fork. After that no fault was needed: a last clone that failed before the owner received its output had the same effect.
+
+**Fix.** `ForkStore` enforces the invariant. Besides the clones' states, which never leave a final value, only their number and
+`task_outcome` determine a fork's state. A write that changes either is conditional on the key of a running clone. So that the
+first answer is also the right one, each step by which a complete queue ends a fork waits until the outcome is stored: the
+release of workers, the answer to a late worker, the demand that cancels restarts and queued forks, and kills on that host. The
+demand was a further cause of `late_clone_hides_task_outcome`, by reading.
+
+**Rejected.** Keeping a fork `running` until its queue decides: an owner that waits for the fork before it receives would hang.
+
+**Cost.** Without a quorum, the clones of a complete queue stay until etcd returns. A fork whose last clone fails before the last
+output is received stays failed, although its owner gets every output.
+
+**Tests.** `test_final_state_stays_when_the_queue_completes_later` and
+`test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds`, both seen to fail on the old code.
+`TaskOutcomeDoesNotChangeAStateThatBecomesFinalDuringTheUpdate` covers the race, and was not run on the old code.
