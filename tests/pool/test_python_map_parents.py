@@ -571,7 +571,8 @@ def test_jupyter_kernel(run_script):
             has_clone_exited.set()
         try:
             for code, expected in [
-                ("import flockfork, logging, os, time; logging.basicConfig(); offset = 10", ""),
+                ("import flockfork, logging, os, sys, time; logging.basicConfig()", ""),
+                ("offset = 10", ""),
                 ("flockfork.map(lambda n: n + offset, range(3))", "[10, 11, 12]"),
                 ("print('parent'); flockfork.map(print, range(2));", "parent\\n0\\n1\\n"),
                 ("flockfork.map(display, [7]);", "7"),
