@@ -1,6 +1,6 @@
 # cmake -DMODULE=FILE -DDESTINATION=DIRECTORY -P copy_libraries.cmake
 # Copies the system libraries that FILE loads, except those of glibc and of sanitizers.
-file(GLOB old_copies ${DESTINATION}/*.so*)
+file(GLOB old_copies ${DESTINATION}/*.so.*)
 foreach(path IN LISTS old_copies)
   file(REMOVE ${path})
 endforeach()

@@ -33,16 +33,27 @@ endforeach()
 
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources})
+# A process has one library for each soname, so a shared library of the shim would replace the
+# program's. The archives precede the shared libraries, which --as-needed then omits.
+foreach(name map_worker map_formats map_common map_input base)
+  target_link_libraries(flockfork_map PRIVATE $<TARGET_FILE:ff_${name}>)
+endforeach()
+foreach(name absl_statusor absl_status absl_strerror absl_cord absl_cordz_info absl_cord_internal
+    absl_cordz_handle absl_bad_optional_access absl_str_format_internal absl_synchronization
+    absl_graphcycles_internal absl_stacktrace absl_symbolize absl_debugging_internal
+    absl_demangle_internal absl_malloc_internal absl_time absl_time_zone absl_strings
+    absl_strings_internal absl_int128 absl_throw_delegate absl_base absl_spinlock_wait
+    absl_raw_logging_internal zstd)
+  target_link_libraries(flockfork_map PRIVATE -l:lib${name}.a)
+endforeach()
 target_link_libraries(flockfork_map PRIVATE ff_map_worker)
-# A container image may have only glibc, so the shim comes with copies of its other libraries. Unlike
-# DT_RUNPATH, DT_RPATH also applies to their dependencies.
+target_link_options(flockfork_map PRIVATE -static-libstdc++ -static-libgcc
+  LINKER:--exclude-libs=ALL,--gc-sections,--wrap=stderr,--wrap=syscall)
 set(private_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork)
-target_link_options(flockfork_map PRIVATE LINKER:--disable-new-dtags)
-set_property(TARGET flockfork_map APPEND PROPERTY BUILD_RPATH "$ORIGIN/flockfork")
-set_property(TARGET flockfork_map APPEND PROPERTY INSTALL_RPATH "$ORIGIN/flockfork")
+find_program(PATCHELF_PROGRAM patchelf REQUIRED)
 add_custom_command(TARGET flockfork_map POST_BUILD
-  COMMAND ${CMAKE_COMMAND} -DMODULE=$<TARGET_FILE:flockfork_map> -DDESTINATION=${private_directory}
-          -P ${PROJECT_SOURCE_DIR}/cmake/copy_libraries.cmake)
+  COMMAND ${PATCHELF_PROGRAM} --set-soname libflockfork_isal.so
+          --output ${private_directory}/libflockfork_isal.so ${isal_LINK_LIBRARIES})
 install(DIRECTORY ${private_directory} DESTINATION lib FILES_MATCHING PATTERN "*.so*")
 foreach(package libabsl-dev libisal2 libstdc++6 libzstd1)
   install(FILES /usr/share/doc/${package}/copyright
@@ -53,13 +64,17 @@ target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)
 flockfork_install_target(flockfork_map)
 
-# The shim executes it, also in a container, so it uses the shim's copies of the libraries.
+# The shim executes it, also in a container whose image has only glibc, so it comes with copies of its
+# other libraries. Unlike DT_RUNPATH, DT_RPATH also applies to their dependencies.
 add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc control_protocol.cc
   shim/descriptors.cc shim/loaded_file_log.cc shim/private_heap.cc)
 target_link_libraries(flockfork-trace PRIVATE ff_map_common)
 target_link_options(flockfork-trace PRIVATE LINKER:--disable-new-dtags LINKER:--as-needed)
 set_target_properties(flockfork-trace PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${private_directory} BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")
+add_custom_command(TARGET flockfork-trace POST_BUILD
+  COMMAND ${CMAKE_COMMAND} -DMODULE=$<TARGET_FILE:flockfork-trace> -DDESTINATION=${private_directory}
+          -P ${PROJECT_SOURCE_DIR}/cmake/copy_libraries.cmake)
 install(TARGETS flockfork-trace RUNTIME DESTINATION lib/flockfork)
 add_dependencies(flockfork_map flockfork-trace)
 

@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_hos
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileVersion, inode, size_bytes, change_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryListing, hashes, new_hashes, min_hash, max_hash, inode,
                                    birth_time_ns, worker_start_time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum, is_listed, listing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum, is_listed, listing,
+                                   is_link_lookup)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage,
                                    opened_files, has_no_match, log_file_paths, temporary_files,
                                    has_second_pass)

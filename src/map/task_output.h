@@ -52,6 +52,7 @@ struct OpenedFile {
   uint64_t checksum = 0;  // From ComputeFileChecksum.
   bool is_listed = false;
   DirectoryListing listing;
+  bool is_link_lookup = false;  // Only lstat(2) has missed the file.
 };
 
 std::string EncodeOpenedFiles(std::span<const OpenedFile> files);

@@ -117,6 +117,7 @@ signal.signal(signal.SIGALRM, lambda *arguments: None)
 signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
 for _ in range(100):
     os.close(libc.open(b'a', os.O_WRONLY | os.O_CREAT, 0o600))
+    os.close(libc.syscall(2, b'a', os.O_WRONLY))  # SYS_open
     os.close(libc.mkstemp(ctypes.create_string_buffer(b'XXXXXX')))
     os.mkdir('d'); os.link('a', 'b'); os.rename('b', 'd/b'); os.listdir('d')
     os.remove('d/b'); os.rmdir('d')

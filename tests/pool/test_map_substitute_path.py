@@ -127,3 +127,15 @@ def test_program_that_would_read_only_the_first_lane_is_refused(shared_pool, tmp
     job.input_names = ["reads1,reads1"]
     result = job.run_map(shared_pool, check=False)
     assert result.returncode == 1 and "only the first lane" in result.stderr
+
+
+@pytest.mark.parametrize("arguments", ["2, path, 0", "257, -100, path, 0", "437, -100, path, how"])
+def test_open_by_system_call_number_gets_the_reads(shared_pool, tmp_path, installation, arguments):
+    """The calls are open, openat and openat2."""
+    script = f"""import ctypes, os, sys
+path, how = os.fsencode(sys.argv[1]), bytes(24)
+print(open(ctypes.CDLL(None).syscall({arguments}, len(how))).read(), end="")"""
+    command = [sys.executable, "-c", script, "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text() == "".join(READS[0])

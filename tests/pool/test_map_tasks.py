@@ -172,6 +172,14 @@ def check_job_with_local_indexes(pool, job, expected_error):
         ("os.system('busybox ls index/ >&2')", "rm copy/data", "is missing on a clone's host"),
         ("os.path.isdir('index')", "rm -r copy", "is missing on a clone's host"),
         ("os.system('echo index/data | busybox xargs cat')", "echo >copy/data", "differs"),
+        ("import glob; glob.glob('index/data')", "rm copy/data", "is missing on a clone's host"),
+        ("os.path.lexists('index/')", "rm -r copy", "is missing on a clone's host"),
+        ("os.system('busybox stat index/data')", "rm copy/data", "is missing on a clone's host"),
+        ("ctypes.CDLL(None).syscall(21, b'index/data', 0)", "rm copy/data", "is missing"),  # access
+        ("ctypes.CDLL(None).syscall(2, b'index/data', 0)", "echo >copy/data", "differs"),  # open
+        ("os.path.islink('index/data')", "rm copy/data", None),
+        ("os.lstat('index'); os.path.lexists('index/data')", "rm copy/data", None),  # As realpath.
+        ("os.system('rm -f index/data')", "rm copy/data", None),
         ("os.system('index/program')", "echo >>copy/program", "differs"),
         ("ctypes.CDLL('index/library')", "echo >>copy/library", "differs"),
         ("sys.path.insert(0, 'index'); import colorsys", "rm copy/data", None),

@@ -104,6 +104,8 @@ absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t st
       FF_RETURN_IF_ERROR(CompareListing(file, path));
       continue;
     }
+    // A cleanup calls lstat(2) for the temporary files of the parent.
+    if (file.is_link_lookup && HasChangedSince(path, start_time_ns)) continue;
     if (IsMissing(file) && IsDataDirectory(parent, start_time_ns, file.path)) {
       return MakeListingError(file.path, "that directory is missing on a clone's host");
     }
@@ -133,6 +135,10 @@ absl::Status OpenedFileCheck::CheckTaskOutput(const TaskOutput& output) {
                                    hashes.size_bytes());
       if (checked_listings_.emplace(file.path, std::hash<std::string_view>()(bytes)).second)
         new_files.push_back(file);
+      continue;
+    }
+    if (file.is_link_lookup) {
+      if (checked_link_lookups_.insert(file.path).second) new_files.push_back(file);
       continue;
     }
     const auto [entry, is_new] = files_by_path_.try_emplace(file.path, file);

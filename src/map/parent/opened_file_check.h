@@ -25,6 +25,7 @@ class OpenedFileCheck {
   JobParent& parent_;
   std::map<std::string, OpenedFile> files_by_path_;
   std::set<std::pair<std::string, size_t>> checked_listings_;  // A path, and a hash of its entries.
+  std::set<std::string> checked_link_lookups_;
 };
 
 }  // namespace flockfork

@@ -31,11 +31,18 @@ enum class FileAccess : uint32_t {
   kChange,          // The process writes, renames or deletes the file or directory, or may do so.
   kLinkResolution,  // The path has a symbolic link. A zero byte and its canonical form follow it.
   kDeferredRemoval,
-  kFailedLookup,   // stat(2) or access(2) has not found the path.
-  kListing,        // The process lists the directory, which can be missing.
-  kImportListing,  // Python does so to find a module.
-  kDetachment,     // The file is open for writing at the fork point, so tasks get copies.
+  kFailedLookup,      // stat(2) or access(2) has not found the path.
+  kListing,           // The process lists the directory, which can be missing.
+  kImportListing,     // Python does so to find a module.
+  kDetachment,        // The file is open for writing at the fork point, so tasks get copies.
+  kFailedLinkLookup,  // lstat(2) has not found the path.
+  kFailedResolution,  // The same, right after lstat(2) of its directory, as in realpath(3).
 };
+
+inline bool IsFailedLookup(FileAccess access) {
+  return access == FileAccess::kFailedLookup || access == FileAccess::kFailedLinkLookup ||
+         access == FileAccess::kFailedResolution;
+}
 
 struct FileLogEntry {
   FileVersion version;  // Just before the access. All 0 unless the path leads to a regular file.

@@ -24,13 +24,6 @@ bool HasExecutableFormat(const std::string& path) {
          (magic == ELFMAG || magic.starts_with("#!"));
 }
 
-std::string GetTracerPath() {
-  dl_find_object object{};
-  if (_dl_find_object(reinterpret_cast<void*>(GetTracerPath), &object) != 0) return "";
-  const std::string shim_path = object.dlfo_link_map->l_name;
-  return shim_path.substr(0, shim_path.rfind('/') + 1) + tracer_command::kRelativePath;
-}
-
 bool HasVariable(char* const* environment, const char* pattern) {
   for (; environment != nullptr && *environment != nullptr; ++environment) {
     if (fnmatch(pattern, *environment, /*flags=*/0) == 0) return true;
@@ -39,6 +32,13 @@ bool HasVariable(char* const* environment, const char* pattern) {
 }
 
 }  // namespace
+
+std::string GetShimDirectory() {
+  dl_find_object object{};
+  if (_dl_find_object(reinterpret_cast<void*>(GetShimDirectory), &object) != 0) return "";
+  const std::string shim_path = object.dlfo_link_map->l_name;
+  return shim_path.substr(0, shim_path.rfind('/') + 1);
+}
 
 ExecutedProgram DescribeExecutedProgram(const char* file, bool searches_path,
                                         char* const* arguments, char* const* environment) {
@@ -74,7 +74,7 @@ absl::Status LogArgumentFiles(const ExecutedProgram& program) {
 std::optional<TracerCall> CreateTracerCall(const ExecutedProgram& program,
                                            const std::string& socket_path, char* const* arguments,
                                            char* const* environment) {
-  const std::string tracer_path = GetTracerPath();
+  const std::string tracer_path = GetShimDirectory() + tracer_command::kRelativePath;
   if (!HasExecutableFormat(program.path) || access(tracer_path.c_str(), X_OK) != 0)
     return std::nullopt;
   TracerCall call;

@@ -18,6 +18,9 @@ struct ExecutedProgram {
   std::vector<std::string> unobserved_arguments;
 };
 
+// The result ends with a slash.
+std::string GetShimDirectory();
+
 // The other parameters are those of execve(2).
 ExecutedProgram DescribeExecutedProgram(const char* file, bool searches_path,
                                         char* const* arguments, char* const* environment);

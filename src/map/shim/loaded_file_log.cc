@@ -113,7 +113,7 @@ int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
   const bool is_in_task = GetTaskLog().is_in_task;
   if (is_in_task ? access == FileAccess::kLinkResolution
-                 : (access == FileAccess::kFailedLookup || access == FileAccess::kListing ||
+                 : (IsFailedLookup(access) || access == FileAccess::kListing ||
                     GetResidentLogPath() == nullptr)) {
     return absl::OkStatus();
   }
@@ -137,6 +137,15 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
   const FileVersion version = ReadFileVersion(directory_fd, path).value_or(FileVersion());
   if (access == FileAccess::kRead && !is_in_task) WaitForNextClockTick(version.change_time_ns);
   return AppendEntry({version, status.st_dev, is_in_task ? 0 : ReadMountId("/"), access}, text);
+}
+
+FileAccess ClassifyLinkLookup(std::string_view path) {
+  [[gnu::tls_model("initial-exec")]] thread_local size_t previous_path_hash = 0;
+  const std::hash<std::string_view> hash_path;
+  const size_t directory_hash = hash_path(path.substr(0, path.rfind('/')));
+  return std::exchange(previous_path_hash, hash_path(path)) == directory_hash
+             ? FileAccess::kFailedResolution
+             : FileAccess::kFailedLinkLookup;
 }
 
 bool IsSystemFileOfTask(std::string_view path) {

@@ -19,6 +19,9 @@ int64_t GetTaskStartNanoseconds();
 // Logs an access that is about to happen, if the process has a log and that needs it.
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path);
 
+// Called for each lstat(2) of the thread. Returns what to log if it has failed. Async-signal-safe.
+FileAccess ClassifyLinkLookup(std::string_view path);
+
 // Returns whether the caller is in a task, and `path` belongs to the operating system, whose
 // programs and libraries can have another patch level on each host.
 bool IsSystemFileOfTask(std::string_view path);

@@ -12,6 +12,7 @@
 #include "base/next_definition.h"
 #include "base/unique_fd.h"
 #include "map/shim/call_restart.h"
+#include "map/shim/failed_lookup.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -59,14 +60,6 @@ std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path,
   if (!fd.IsValid() && errno == ENOENT && *path != '\0') return fd;
   errno = saved_errno;
   return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
-}
-
-// Returns `result`. A lookup that follows no link usually belongs to a cleanup.
-int ReportLookup(int64_t result, int directory_fd, const char* path, int flags) {
-  if (result != 0 && errno == ENOENT && (flags & AT_SYMLINK_NOFOLLOW) == 0) {
-    InterceptFileAccess(FileAccess::kFailedLookup, directory_fd, path);
-  }
-  return static_cast<int>(result);
 }
 
 // For the calls whose first arguments are a directory and a path.

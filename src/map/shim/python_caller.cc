@@ -1,8 +1,9 @@
 #include "map/shim/python_caller.h"
 
+#include <absl/strings/match.h>
 #include <dlfcn.h>
 
-#include <cstring>
+#include <string>
 
 namespace flockfork {
 namespace {
@@ -16,27 +17,38 @@ Result CallPython(const char* name, Arguments... arguments) {
   return Result();
 }
 
+// Returns ascii() of the borrowed result of `get_object`, or an empty string.
+std::string FormatPythonObject(void* (*get_object)()) {
+  if (CallPython<int>("Py_IsInitialized") == 0 ||
+      CallPython("PyGILState_GetThisThreadState") == nullptr) {
+    return "";
+  }
+  const int lock_state = CallPython<int>("PyGILState_Ensure");
+  void* const object = get_object();
+  void* const text_object = object == nullptr ? nullptr : CallPython("PyObject_ASCII", object);
+  const char* const text =
+      text_object == nullptr ? nullptr : CallPython<const char*>("PyUnicode_AsUTF8", text_object);
+  std::string result = text == nullptr ? "" : text;
+  CallPython<void>("Py_DecRef", text_object);
+  CallPython<void>("PyGILState_Release", lock_state);
+  return result;
+}
+
 }  // namespace
 
 bool IsCalledByPythonImport() {
-  if (CallPython<int>("Py_IsInitialized") == 0 ||
-      CallPython("PyGILState_GetThisThreadState") == nullptr) {
-    return false;
-  }
-  const int lock_state = CallPython<int>("PyGILState_Ensure");
-  void* const globals = CallPython("PyEval_GetGlobals");
-  void* const name =
-      globals == nullptr ? nullptr : CallPython("PyDict_GetItemString", globals, "__name__");
-  void* const text_object = name == nullptr ? nullptr : CallPython("PyObject_ASCII", name);
-  const char* const text =
-      text_object == nullptr ? nullptr : CallPython<const char*>("PyUnicode_AsUTF8", text_object);
-  const bool is_import =
-      text != nullptr &&
-      (std::strstr(text, "importlib") != nullptr || std::strstr(text, "pkg_resources") != nullptr ||
-       std::strcmp(text, "'pkgutil'") == 0 || std::strcmp(text, "'site'") == 0);
-  CallPython<void>("Py_DecRef", text_object);
-  CallPython<void>("PyGILState_Release", lock_state);
-  return is_import;
+  const std::string name = FormatPythonObject([] {
+    void* const globals = CallPython("PyEval_GetGlobals");
+    return globals == nullptr ? nullptr : CallPython("PyDict_GetItemString", globals, "__name__");
+  });
+  return absl::StrContains(name, "importlib") || absl::StrContains(name, "pkg_resources") ||
+         name == "'pkgutil'" || name == "'site'";
+}
+
+bool IsCalledByPythonLinkTest() {
+  // The text of a frame ends with the name of its function.
+  const std::string frame = FormatPythonObject([] { return CallPython("PyEval_GetFrame"); });
+  return frame.ends_with("realpath>") || frame.ends_with(" islink>");
 }
 
 }  // namespace flockfork

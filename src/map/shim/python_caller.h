@@ -6,4 +6,7 @@ namespace flockfork {
 // Python, it waits for the global interpreter lock.
 bool IsCalledByPythonImport();
 
+// The same for os.path.realpath and os.path.islink, which treat a missing file like a regular one.
+bool IsCalledByPythonLinkTest();
+
 }  // namespace flockfork

@@ -30,6 +30,7 @@
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
 #include "map/shim/process_restart.h"
+#include "map/shim/runtime_libraries.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/substitute_guard.h"
@@ -172,7 +173,7 @@ std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches
 }
 
 void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
-  if (access == FileAccess::kFailedLookup && FindInput(directory_fd, path).has_value()) return;
+  if (IsFailedLookup(access) && FindInput(directory_fd, path).has_value()) return;
   if (access != FileAccess::kLinkResolution) {
     CheckPath(directory_fd, path, access == FileAccess::kChange);
   }
@@ -335,6 +336,7 @@ bool Shim::IsStdoutRedirected() const {
 absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
+  FF_RETURN_IF_ERROR(LoadRuntimeLibraries());
   if (may_have_own_mounts_) {
     FF_ASSIGN_OR_RETURN(
         const UniqueFd connection,

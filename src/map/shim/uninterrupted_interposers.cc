@@ -11,10 +11,6 @@
 
 namespace flockfork {
 
-// On x86-64, this type can forward any call with up to five integers or pointers.
-using Word = intptr_t;
-using GenericFunction = Word(Word, Word, Word, Word, Word);
-
 namespace {
 
 template <typename... Arguments>

@@ -75,6 +75,8 @@ class TracedCall {
       case SYS_stat:
       case SYS_access:
         return LogLookup(read_path(0));
+      case SYS_lstat:
+        return LogLookup(read_path(0), AT_SYMLINK_NOFOLLOW);
       case SYS_faccessat:
         return LogLookup(read_path_at(0));
       case SYS_faccessat2:
@@ -131,10 +133,10 @@ class TracedCall {
   }
 
   absl::Status LogLookup(const std::string& path, uint64_t flags = 0) const {
-    const bool is_missing = !path.empty() && (flags & AT_SYMLINK_NOFOLLOW) == 0 &&
-                            access(path.c_str(), F_OK) != 0 && errno == ENOENT;
-    return is_missing && !IsPython() ? LogAccess(FileAccess::kFailedLookup, path)
-                                     : absl::OkStatus();
+    const FileAccess failure =
+        (flags & AT_SYMLINK_NOFOLLOW) == 0 ? FileAccess::kFailedLookup : ClassifyLinkLookup(path);
+    const bool is_missing = !path.empty() && access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+    return is_missing && !IsPython() ? LogAccess(failure, path) : absl::OkStatus();
   }
 
   // The calls of Python's import system cannot be told from those of its script.

@@ -135,7 +135,7 @@ std::vector<std::string> ListTemporaryDirectories() {
 absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t start_time_ns,
                                                             std::vector<Removal>& removals) {
   std::map<std::tuple<std::string, uint64_t, int64_t>, FileLogEntry> reads;
-  std::set<std::string> missing_paths;
+  std::set<std::pair<std::string, FileAccess>> missing_paths;
   // A program may test the path of its output, and Python tests the directories of its modules.
   std::set<std::string> optional_paths;
   std::map<std::string, FileLogEntry> listings;
@@ -144,8 +144,10 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
       removals.push_back({entry.version.inode, path});
     } else if (entry.access == FileAccess::kListing) {
       listings.try_emplace(path, entry);
-    } else if (entry.access == FileAccess::kFailedLookup) {
-      missing_paths.insert(path);
+    } else if (entry.access == FileAccess::kFailedResolution) {
+      missing_paths.erase({path.substr(0, path.rfind('/')), FileAccess::kFailedLinkLookup});
+    } else if (IsFailedLookup(entry.access)) {
+      missing_paths.emplace(path, entry.access);
     } else if (entry.access != FileAccess::kRead) {
       optional_paths.insert(NormalizePath(path));
     } else if (!IsHostFile(path)) {
@@ -153,14 +155,14 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
     }
   }));
   std::vector<OpenedFile> files;
-  for (const std::string& path : missing_paths) {
+  for (const auto& [path, lookup] : missing_paths) {
     const std::string prefix = NormalizePath(path) + "/";
     const auto descendant = optional_paths.lower_bound(prefix);
     if (descendant != optional_paths.end() && descendant->starts_with(prefix)) continue;
     // Python looks for the source of a warning.
     if (!optional_paths.contains(NormalizePath(path)) && !path.ends_with(".py") &&
         !IsHostFile(path) && access(path.c_str(), F_OK) != 0) {
-      files.push_back({path});
+      files.push_back({.path = path, .is_link_lookup = lookup == FileAccess::kFailedLinkLookup});
     }
   }
   for (const auto& [path, entry] : listings) {

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: a task that tests for a file with lstat, as Python's glob does for a name without a wildcard, skips it with status 0 if its host lacks it.
+# Defect: a task that tests for a directory that is neither an argument nor below the working directory skips it with status 0 if its host lacks it.
 # Expected: the output of a plain run on the submitting host, or a failure. The control shares the directory.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
@@ -14,9 +14,10 @@ if [ "${CONTROL:-0}" != 1 ]; then
   sleep 5
   timeout 240 sh -c 'until [ "$(flockfork hosts | grep -c ready)" = 2 ]; do sleep 0.2; done' || exit 2
 fi
-script='import glob, sys
+mkdir job && mv a_1.fq job && cd job || exit 2
+script='import os, sys
 reads = open(sys.argv[1]).read().split()[1::4]
-shards = [open(path).read() for path in glob.glob("index/shard0.fa")]
+shards = [open("../index/shard0.fa").read()] if os.path.isdir("../index") else []
 for bases in reads: print(any(bases[:20] in shard for shard in shards))'
 timeout 240 flockfork map --host host0 --clones 1 --input a_1.fq --output out.txt -- python3 -c "$script" '{}'
 map_status=$?

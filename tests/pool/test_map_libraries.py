@@ -1,0 +1,73 @@
+"""A program under `flockfork map` gets the libraries of a plain run."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+from local_pool import BUILD_DIRECTORY
+from map_jobs import MapJob, generate_reads
+
+READS = (generate_reads()[0][:2],)
+FUNCTIONS_BY_SONAME = {
+    "libstdc++.so.6": "__cxa_demangle",
+    "libzstd.so.1": "ZSTD_versionNumber",
+    "libisal.so.2": "isal_inflate",
+    "libabsl_base.so.20220623": "get_version",
+}
+
+
+def compile_source(directory, source, *options):
+    command = ["cc", "-x", "c", "-", "-x", "none", "-fPIC", *options]
+    subprocess.run(command, input=source, text=True, cwd=directory, check=True)
+
+
+@pytest.mark.parametrize("first_statement", ["pass", "open(sys.argv[1])"], ids=["parent", "task"])
+def test_extension_gets_its_own_libraries(shared_pool, tmp_path, first_statement):
+    """As in a conda environment, each library has the soname of one of the system."""
+    directory = tmp_path / "lib"
+    directory.mkdir()
+    for soname, function in FUNCTIONS_BY_SONAME.items():
+        source = f"int {function}(void) {{ return 42; }}"
+        compile_source(directory, source, "-shared", f"-Wl,-soname,{soname}", "-o", soname)
+        source = f"int {function}(void); int call_library(void) {{ return {function}(); }}"
+        options = ("-shared", f"-Wl,-rpath,{directory}", "-o", f"{function}.so", soname)
+        compile_source(directory, source, *options)
+    script = f"""import ctypes, sys
+{first_statement}
+for name in sys.argv[2:]: print(ctypes.CDLL(f"lib/{{name}}.so").call_library())
+print(open(sys.argv[1]).read(), end="")"""
+    command = [sys.executable, "-c", script, "{}", *FUNCTIONS_BY_SONAME.values()]
+    job = MapJob(tmp_path, command, READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "42\n" * len(FUNCTIONS_BY_SONAME) + "".join(READS[0])
+
+
+def test_shim_needs_only_glibc_and_the_guest_library():
+    shim_path = BUILD_DIRECTORY / "lib/libflockfork_map.so"
+    listing = subprocess.check_output(["ldd", shim_path], text=True)
+    assert set(re.findall(r"\t(lib.*?)\.so", listing)) <= {"libc", "libm", "libflockfork"}
+
+
+def test_thread_can_be_cancelled_inside_the_shim(shared_pool, tmp_path):
+    source = """#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+void* open_file(void* path) {
+  pthread_cancel(pthread_self());
+  open(path, O_RDONLY);
+  return NULL;
+}
+int main(int argc, char** argv) {
+  FILE* input = fopen(argv[1], "r");
+  for (int byte; (byte = getc(input)) != EOF;) putchar(byte);
+  pthread_t thread;
+  void* result = NULL;
+  pthread_create(&thread, NULL, open_file, argv[0]);
+  pthread_join(thread, &result);
+  return result != PTHREAD_CANCELED;
+}"""
+    compile_source(tmp_path, source, "-o", "program")
+    job = MapJob(tmp_path, ["./program", "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "".join(READS[0])
