@@ -17,7 +17,7 @@ add_subdirectory(sort)
 
 flockfork_list_sources(command_sources test_sources
   EXCLUDE ${common_sources} formats input shim sort/encoder sort/worker tracer worker)
-list(FILTER test_sources EXCLUDE REGEX "^(formats|input|worker)/")
+list(FILTER test_sources EXCLUDE REGEX "^(formats|input|sort/worker|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources}
   LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto PkgConfig::archive)

@@ -42,7 +42,7 @@ absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id,
                                TaskOutputEncoder& encoder) {
   FF_ASSIGN_OR_RETURN(const auto request, TakeTrailer<RangeRequest>(payload));
   FF_ASSIGN_OR_RETURN(RunExchange* const exchange, RunExchange::GetInstance(cluster));
-  FF_ASSIGN_OR_RETURN(RunExchange::FetchedRange range, exchange->FetchRange(request, task_id));
+  FF_ASSIGN_OR_RETURN(FetchedRange range, exchange->FetchRange(request, task_id));
   encoder.StartOutput();
   if (range.lost_file_ids.empty()) {
     FF_RETURN_IF_ERROR(MergeRange(encoding_request, std::move(range.file), encoder));

@@ -6,7 +6,9 @@
 
 #include "flockfork.h"
 #include "map/shim/guest_mutex.h"
+#include "map/sort/worker/range_fetch.h"
 #include "map/sort/worker/run_file.h"
+#include "map/sort/worker/send_scheduler.h"
 
 namespace flockfork {
 
@@ -20,35 +22,31 @@ class RunExchange {
   int GetRunFileFd() const { return run_file_.GetFd(); }
   uint64_t GetRunFileId() const { return run_file_.GetFileId(); }
 
-  struct FetchedRange {
-    UniqueFd file;  // The input of a merge. It is incomplete if there are lost_file_ids.
-    std::vector<uint64_t> lost_file_ids;
-  };
-
   // Returns Cancelled once the task `task_id` is redundant. Does not wait again for a file that
   // an earlier request of the same round has found lost.
   absl::StatusOr<FetchedRange> FetchRange(const RangeRequest& request, uint64_t task_id);
 
  private:
-  class Fetch;
   struct MessageHeader;
 
   RunExchange(ff_cluster* cluster, RunFile run_file)
       : cluster_(cluster), run_file_(std::move(run_file)) {}
 
   absl::StatusOr<FetchedRange> FetchSlices(const RangeRequest& request, uint64_t task_id);
-  void RequestSlices(Fetch& fetch, uint64_t fetch_id, const std::vector<RunSlice>& slices);
+  absl::Status CopyOwnSlices(RangeFetch& fetch, const std::vector<RunSlice>& slices) const;
   [[noreturn]] void ReceiveMessages();
   void HandleMessage(uint32_t clone_id, std::string_view message);
-  void ServeSlices(uint32_t clone_id, MessageHeader header, const std::vector<RunSlice>& slices);
+  // Returns whether another chunk follows.
+  bool SendChunk(uint32_t clone_id, MessageHeader header, SliceReader& reader);
   absl::Status SendMessage(uint32_t clone_id, const MessageHeader& header, std::string_view body);
-  std::shared_ptr<Fetch> FindFetch(uint64_t fetch_id);
-  void SetFetch(uint64_t fetch_id, std::shared_ptr<Fetch> fetch);  // Null removes it.
+  std::shared_ptr<RangeFetch> FindFetch(uint64_t fetch_id);
+  void SetFetch(uint64_t fetch_id, std::shared_ptr<RangeFetch> fetch);  // Null removes it.
 
   ff_cluster* const cluster_;
   const RunFile run_file_;
+  SendScheduler send_scheduler_;
   GuestMutex mutex_;
-  std::map<uint64_t, std::shared_ptr<Fetch>> fetches_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, std::shared_ptr<RangeFetch>> fetches_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, std::set<uint64_t>> lost_file_ids_by_round_ ABSL_GUARDED_BY(mutex_);
 };
 

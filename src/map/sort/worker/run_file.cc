@@ -36,44 +36,38 @@ absl::StatusOr<RunFile> RunFile::Create(uint64_t min_free_disk_bytes) {
   return RunFile(std::move(fd), header.file_id);
 }
 
-absl::Status RunFile::ReadSlices(std::span<const RunSlice> slices,
-                                 const ChunkWriter& write_chunk) const {
-  std::vector<std::pair<SliceHeader, uint64_t>> extents;
-  uint64_t total_bytes = 0;
-  for (const RunSlice& slice : slices) {
-    FF_ASSIGN_OR_RETURN(
-        const uint64_t begin_offset,
-        FindFrameOffset(GetFd(), slice.location, &RunBlock::last_key, slice.begin_key));
-    FF_ASSIGN_OR_RETURN(
-        const uint64_t end_offset,
-        FindFrameOffset(GetFd(), slice.location, &RunBlock::first_key, slice.end_key));
-    extents.emplace_back(SliceHeader{slice, end_offset - begin_offset}, begin_offset);
-    total_bytes += sizeof(SliceHeader) + end_offset - begin_offset;
+absl::Status SliceReader::LocateSlices() {
+  for (const RunSlice& slice : std::exchange(slices_, {})) {
+    FF_ASSIGN_OR_RETURN(const uint64_t begin_offset,
+                        FindFrameOffset(fd_, slice.location, &RunBlock::last_key, slice.begin_key));
+    FF_ASSIGN_OR_RETURN(const uint64_t end_offset,
+                        FindFrameOffset(fd_, slice.location, &RunBlock::first_key, slice.end_key));
+    const SliceHeader header{slice, end_offset - begin_offset};
+    extents_.push_back({std::string(ViewBytes(header)), begin_offset, end_offset});
+    total_bytes_ += sizeof header + header.frame_bytes;
   }
-  std::string chunk;
-  uint64_t chunk_offset = 0;
-  const auto reserve_space = [&](size_t byte_count) -> absl::Status {
-    if (chunk.size() + byte_count <= kMaxChunkBytes) return absl::OkStatus();
-    FF_RETURN_IF_ERROR(write_chunk(total_bytes, chunk_offset, chunk));
-    chunk_offset += chunk.size();
-    chunk.clear();
-    return absl::OkStatus();
-  };
-  for (auto [header, offset] : extents) {
-    FF_RETURN_IF_ERROR(reserve_space(sizeof header));
-    chunk += ViewBytes(header);
-    for (const uint64_t end_offset = offset + header.frame_bytes; offset < end_offset;) {
-      FF_RETURN_IF_ERROR(reserve_space(1));
-      const size_t size = std::min(end_offset - offset, kMaxChunkBytes - chunk.size());
-      chunk.resize(chunk.size() + size);
-      FF_ASSIGN_OR_RETURN(
-          const size_t byte_count,
-          ReadFullyAt(GetFd(), offset, std::as_writable_bytes(std::span(chunk).last(size))));
-      if (byte_count != size) return absl::DataLossError("the file of sorted runs is truncated");
-      offset += size;
-    }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<SliceReader::Chunk> SliceReader::ReadChunk() {
+  FF_RETURN_IF_ERROR(LocateSlices());
+  std::string bytes;
+  while (!extents_.empty() &&
+         bytes.size() + extents_.front().header.size() < RunFile::kMaxChunkBytes) {
+    Extent& extent = extents_.front();
+    bytes += std::exchange(extent.header, {});
+    const size_t size =
+        std::min(extent.end_offset - extent.offset, RunFile::kMaxChunkBytes - bytes.size());
+    bytes.resize(bytes.size() + size);
+    FF_ASSIGN_OR_RETURN(
+        const size_t byte_count,
+        ReadFullyAt(fd_, extent.offset, std::as_writable_bytes(std::span(bytes).last(size))));
+    if (byte_count != size) return absl::DataLossError("the file of sorted runs is truncated");
+    extent.offset += size;
+    if (extent.offset == extent.end_offset) extents_.pop_front();
   }
-  return write_chunk(total_bytes, chunk_offset, chunk);
+  const uint64_t offset = std::exchange(stream_offset_, stream_offset_ + bytes.size());
+  return Chunk{total_bytes_, offset, std::move(bytes)};
 }
 
 }  // namespace flockfork

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <deque>
 
 #include "base/unique_fd.h"
 #include "map/sort/sort_format.h"
@@ -12,23 +12,48 @@ class RunFile {
  public:
   static constexpr size_t kMaxChunkBytes = 1 << 20;
 
-  // Takes the part at `offset` of a stream of `total_bytes`.
-  using ChunkWriter =
-      std::function<absl::Status(uint64_t total_bytes, uint64_t offset, std::string_view chunk)>;
-
   static absl::StatusOr<RunFile> Create(uint64_t min_free_disk_bytes);
 
   int GetFd() const { return fd_.Get(); }
   uint64_t GetFileId() const { return file_id_; }
-
-  // Writes the SliceHeader and the frames of each of `slices`, which must not be empty.
-  absl::Status ReadSlices(std::span<const RunSlice> slices, const ChunkWriter& write_chunk) const;
 
  private:
   RunFile(UniqueFd fd, uint64_t file_id) : fd_(std::move(fd)), file_id_(file_id) {}
 
   UniqueFd fd_;
   uint64_t file_id_;
+};
+
+// Reads the stream that has the SliceHeader and the frames of each of `slices`.
+class SliceReader {
+ public:
+  struct Chunk {
+    uint64_t total_bytes = 0;  // Of the stream.
+    uint64_t offset = 0;
+    std::string bytes;
+
+    bool IsLast() const { return offset + bytes.size() == total_bytes; }
+  };
+
+  SliceReader(const RunFile& file, std::vector<RunSlice> slices)
+      : fd_(file.GetFd()), slices_(std::move(slices)) {}
+
+  absl::StatusOr<Chunk> ReadChunk();
+
+ private:
+  struct Extent {
+    std::string header;  // Empty once it has been read.
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+  };
+
+  absl::Status LocateSlices();
+
+  int fd_;
+  std::vector<RunSlice> slices_;  // Until the first chunk.
+  std::deque<Extent> extents_;
+  uint64_t total_bytes_ = 0;
+  uint64_t stream_offset_ = 0;
 };
 
 }  // namespace flockfork
