@@ -12,3 +12,7 @@ file, so no fix is possible for it.
 
 **Test.** `RecordParserTest.RejectsCompressedFastaThatEndsInsideALineAtAFrameSize`, which was not run on the old code.
 The remainder is `fasta_cut_at_line_end_succeeds`.
+
+That script shows with `cmp` that its truncated input equals another, complete input, which `map` has to accept.
+
+No fix is left to try.

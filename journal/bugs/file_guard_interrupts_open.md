@@ -11,3 +11,7 @@ such as `mkstemp`. Calls that bypass glibc remain; no seccomp flag covers that f
 
 **Test.** `test_signals_do_not_interrupt_checked_calls`. Seen to fail on the old code. The remainder is
 `file_guard_interrupts_raw_open`.
+
+That script is fixed too: the shim replaces glibc's `syscall`, and repeats its calls on paths. The same test covers it. A
+program's own `syscall` instruction remains: `file_guard_interrupts_inline_open`. Setting `SA_RESTART` on the program's
+handlers would hide it, but would make a timeout by `alarm` around `read` hang.

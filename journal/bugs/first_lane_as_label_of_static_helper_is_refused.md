@@ -1,12 +1,12 @@
-# Kept: a static helper cannot get the first lane's path as a label
+# A helper that only printed the first lane's path was refused
 
-Found by a tester (a model), area `review_jobs`.
+Found by a tester (a model), area `review_jobs`, as a regression from the fix of `static_helper_reads_only_first_lane`.
 
-**Symptom.** The job is refused although the helper never opens the path. 0.4.0 ran it.
+**Symptom.** With lanes, `busybox echo "aligning $1"` in a wrapper failed the job.
 
-**Cause.** The fix for `static_helper_reads_only_first_lane` judges by the argument.
+**Cause.** Each program without the shim that gets the path counts as a reader.
 
-**Fix.** None. Relying on the tracer alone would pass this script, but it misses a client such as `docker`, whose daemon opens
-the file, and any helper where `ptrace` is forbidden. Those would silently read one lane, which is worse.
+**Fix.** `basename`, `dirname`, `echo`, `expr` and `printf` are exempt, also as applets of BusyBox. For other helpers the
+refusal stays. The tracer sees their opens, but `docker run` opens nothing: its daemon would read one lane, with status 0.
 
-**Test.** The script of this name, an expected failure.
+**Test.** `test_first_lane_can_be_the_label_of_a_text_tool`, seen to fail on the old code. The script remains, with `date`.

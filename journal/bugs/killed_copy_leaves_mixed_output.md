@@ -14,3 +14,17 @@ under the printed name.
 
 **Test.** `test_copy_into_linked_output_finishes_after_a_kill`. Seen to fail on the old code. The remainder is
 `killed_copy_leaves_mixed_output`.
+
+## The remainder
+
+| Attempt at an atomic copy | Result on ext4 |
+|---|---|
+| One `write` of all 512 MiB, and SIGKILL meanwhile | The call ends after 2 MiB |
+| `FICLONE` | `EOPNOTSUPP` |
+
+So the copy now makes the mixed state visible. It first writes and synchronizes a line of text that says so at the file's
+start, and replaces that line last. The file is then no valid SAM, BAM or gzip. Cost: three more `fsync` calls. Test:
+`test_interrupted_copy_marks_the_linked_output_as_incomplete`, seen to fail on the old code. The file is still neither
+the old nor the new one, so the script remains.
+
+No fix is left to try.

@@ -20,3 +20,12 @@ calls, such as the C substitute in `go_helper_reads_empty_input`. Only tracing e
 **Test.** `test_file_that_is_read_without_the_shim_counts`, `test_static_shell_can_only_pass_the_path_on`,
 `test_program_that_would_read_only_the_first_lane_is_refused`. Seen to fail on the old code. The remainder is
 `raw_open_reads_empty_input`.
+
+## `syscall(2)`
+
+The script `raw_open_reads_empty_input` is fixed, and so is the C substitute. The claim that only tracing shows them was
+wrong: they call glibc's `syscall`, which the shim now replaces for `open`, `creat`, `openat`, `openat2` and the lookups.
+Paths in `/proc`, `/sys` and `/dev` are exempt, because jemalloc opens them in this way before it can allocate. Test:
+`test_open_by_system_call_number_gets_the_reads`, seen to fail on the old code.
+
+Still open: `inline_open_reads_empty_input`, a dynamically linked program with its own `syscall` instruction.

@@ -17,3 +17,9 @@ with 0.4.0.
 first. That costs the output's size on the submitting host, and the overlap with the reader, so other programs still
 stream, and fail rather than mix two runs: `sort_fails_after_host_loss_with_random_program`. Test:
 `test_stream_of_random_aligner_survives_loss_of_a_host`. Seen to fail on the old code.
+
+**Third fix.** That script is fixed. The temporary file is also used if the split check has seen records vary between equal
+runs, or was skipped for an unknown program. If its disk becomes full, the job streams the rest, so that no job needs more
+space than before. Test: `test_stream_of_unknown_random_program_survives_loss_of_a_host`, seen to fail on the old code.
+Randomness that the sample does not show remains: `sort_fails_after_host_loss_with_late_randomness`. Covering it would cost
+every unknown program the overlap with its reader.

@@ -30,3 +30,24 @@ script's directory failed the job. That directory, and those with shared librari
 `stat` could deadlock, since SQLite calls it with its own lock held. In `nftw_in_task_differs_for_trailing_slash`, the
 root kept its slashes. Tests: `test_directory_of_a_python_script_need_not_exist_for_tasks` and
 `test_nftw_removes_trailing_slashes_in_a_task`.
+
+## `lstat`
+
+The script `task_misses_file_that_it_tests_with_lstat` is fixed. A failed `lstat` counts, except in the cases that made
+the first version omit it:
+
+| Caller | Recognized by |
+|---|---|
+| `rm -f`, `mv` | The later change of that path |
+| A cleanup of the parent's temporary files | The parent's file is newer than the command |
+| `realpath` | The thread's previous `lstat` was that of the path's directory |
+| Python's `realpath` of a bare name, and `islink` | The interpreter's current frame. It is asked only for relative paths, which SQLite never passes |
+
+The test above has the cases; those that expect an error were seen to fail on the old code.
+
+Still open: `task_misses_directory_outside_working_directory`. A program that uses `/data/decoys` if it exists, and one
+that keeps temporary files in `/scratch` if that exists, make one failed `stat` each and nothing else on a host that lacks
+the directory. Only the first has a wrong output, so a rule that refuses it also refuses the second. A complete fix would
+serve each of a task's lookups from the parent's host, which is a network file system.
+
+No fix is left to try.

@@ -279,7 +279,8 @@ void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,
 
   const WorkerHello& hello = workers_.at(worker_id).hello;
   const bool is_cancelled = header.type == FrameType::kFailure;
-  has_cancelled_task_ |= is_cancelled;
+  // An owner that confirms its outputs has accepted the cancellation.
+  has_cancelled_task_ |= is_cancelled && (flags_ & task_protocol::kAwaitConfirmationFlag) == 0;
   const int64_t now_unix_us = GetUnixMicroseconds();
   task_protocol::OutputHeader output{
       .task_id = header.task_id,

@@ -1,12 +1,13 @@
 """How `flockfork map` delivers its files, and what remains of a job that fails or is killed."""
 
 import os
+import resource
 import signal
 import subprocess
 import sys
 
 import pytest
-from local_pool import wait_until
+from local_pool import FLOCKFORK_PATH, wait_until
 from map_jobs import MapJob, generate_reads
 
 READS = (generate_reads()[0][:2],)
@@ -68,3 +69,32 @@ def test_merged_fifos_can_be_read_in_lockstep(shared_pool, tmp_path, index_direc
     text = subprocess.check_output(["paste", *paths], text=True, timeout=90)
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 0 and text.count(bases) == 4, stderr
+
+
+def test_interrupted_copy_marks_the_linked_output_as_incomplete(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    job.output_path.write_text("earlier\n" * 100)
+    os.link(job.output_path, tmp_path / "link")
+    source = """#include <sys/syscall.h>
+#include <unistd.h>
+long sendfile(int target_fd, int source_fd, long* offset) {
+  _exit(syscall(SYS_sendfile, target_fd, source_fd, offset, 200));
+}"""
+    command = ["cc", "-x", "c", "-", "-shared", "-fPIC", "-o", tmp_path / "crash.so"]
+    subprocess.run(command, input=source, text=True, check=True)
+    launcher = ("env", f"LD_PRELOAD={tmp_path}/crash.so", FLOCKFORK_PATH)
+    assert job.run_wrapper(shared_pool, *launcher, *job.format_arguments()).returncode == 1
+    assert job.output_path.read_text().startswith("flockfork: this file is incomplete")
+    assert [path.read_text() for path in tmp_path.glob("flockfork-map-*")] == ["".join(READS[0])]
+
+
+def test_failed_allocation_gives_an_error(shared_pool, tmp_path):
+    script = "touch started; while [ -e started ]; do sleep 0.05; done; cat {}"
+    job = MapJob(tmp_path, ["sh", "-c", script], READS)
+    process = shared_pool.start_command(*job.format_arguments(), cwd=tmp_path)
+    wait_until((tmp_path / "started").exists, timeout_seconds=120)
+    resource.prlimit(process.pid, resource.RLIMIT_AS, (1, 1))
+    (tmp_path / "started").unlink()
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 1 and "raise ulimit -v" in stderr, stderr
+    wait_until(lambda: os.listdir(tmp_path) == ["reads1"])

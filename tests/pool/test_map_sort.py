@@ -266,6 +266,22 @@ def test_stream_of_random_aligner_survives_loss_of_a_host(create_pool, tmp_path)
     assert_equals_samtools(job)
 
 
+@pytest.mark.parametrize("options", [[], ["--allow-split-dependence"]])
+def test_stream_of_unknown_random_program_survives_loss_of_a_host(create_pool, tmp_path, options):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    rule = """NR == 1 { "od -An -N2 -tu2 /dev/urandom" | getline seed }
+        $4 > 0 { $4 = 1 + ($4 + seed) % 500000 }"""
+    job.command[-2] = rule + ALIGNER_SCRIPT
+
+    def kill_host():
+        pool.inject_fault("host2", "kill")
+
+    wait_for_exit(sort_with_fault_in_merge(pool, job, kill_host, *options))
+    names = [line.split()[0] for line in run_samtools("view", job.output_path).splitlines()]
+    assert len(names) == len(set(names)) == len(job.mates[0])
+
+
 def open_run_file(job):
     """Returns a descriptor of the file in which the job's only clone has its runs, or None."""
     for path in Path("/proc").glob("[0-9]*"):

@@ -516,3 +516,27 @@ def test_adapter_detection_of_fastp_is_refused(shared_pool, tmp_path):
     assert_refusal(shared_pool, job, "--adapter_sequence")
     job.command.append("-A")
     job.run_map(shared_pool)
+
+
+@pytest.mark.parametrize("record", [">read{} a\nACGT\n", "@read{} a\nACGT\n+\n@III\n"])
+def test_deduplication_by_name_needs_unique_names(shared_pool, tmp_path, record):
+    command = ["awk", "/read/ && !seen[$1]++", "{}"]
+    records = [record.format(index) for index in range(10_000)]
+    job = MapJob(tmp_path, command, ([*records, records[3500]],))
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, '"read3500"')
+    job = MapJob(tmp_path, command, (records,))
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_repeated_names_are_accepted_for_other_programs(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["awk", "/read/", "{}"], (generate_short_records(4000)[0] * 2,))
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
+def test_failure_on_the_duplicates_of_the_sample_does_not_fail_the_fork(shared_pool, tmp_path):
+    script = "for name in list(open(sys.argv[1]))[::4]: print(range(1200)[int(name[5:-3])])"
+    job = MapJob(tmp_path, get_python_command(script), READS)
+    job.run_map(shared_pool)
+    shared_pool.run_command("wait", job.read_report()["fork_id"])

@@ -139,3 +139,11 @@ print(open(ctypes.CDLL(None).syscall({arguments}, len(how))).read(), end="")"""
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
     assert result.returncode == 0, result.stderr
     assert (tmp_path / "output").read_text() == "".join(READS[0])
+
+
+def test_first_lane_can_be_the_label_of_a_text_tool(shared_pool, tmp_path):
+    script = 'env -i /bin/echo "aligning $0"; busybox basename $0; /bin/cat $0'
+    job = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS)
+    job.input_names = ["reads1,reads1"]
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "aligning reads1\nreads1\n" + "".join(READS[0] * 2)

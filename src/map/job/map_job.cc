@@ -20,12 +20,14 @@
 #include "map/job/job_report.h"
 #include "map/job/option_names.h"
 #include "map/job/progress_display.h"
+#include "map/job/repeated_name_check.h"
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
 #include "map/mergers/merged_files.h"
 #include "map/output/cleanup_process.h"
 #include "map/output/output_path.h"
 #include "map/parent/opened_file_check.h"
+#include "map/resource_failure.h"
 #include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
 #include "store/fork_state.h"
@@ -149,7 +151,8 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_RETURN_IF_ERROR(StartMerge(program));
     FF_RETURN_IF_ERROR(StartClones(program));
     if (!program.is_vouched() && !options_.allow_split_dependence) {
-      FF_RETURN_IF_ERROR(RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
+      FF_ASSIGN_OR_RETURN(split_check_,
+                          RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
       RecordTime(&JobTimeline::split_check_end);
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
@@ -239,8 +242,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     };
     FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_,
                                           std::bind_front(&MapJob::ConsumeTaskFile, this)));
-    return sort_ == nullptr ? absl::OkStatus()
-                            : sort_->WriteSortedOutput(program.is_nondeterministic());
+    if (sort_ == nullptr) return absl::OkStatus();
+    const bool is_unchecked = options_.allow_split_dependence && !program.is_vouched();
+    return sort_->WriteSortedOutput(program.is_nondeterministic() ||
+                                    split_check_.has_varying_records || is_unchecked);
   }
 
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
@@ -305,8 +310,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   absl::Status SubmitTasks() {
+    RepeatedNameCheck name_check;
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+      if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
       if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
       if (!task.is_last) has_several_tasks_ = true;
       encoding_.AddRequest(task);
@@ -392,6 +399,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   std::shared_ptr<JobParent> parent_;
   std::unique_ptr<TaskCutter> cutter_;
   JobQueue queue_;
+  SplitCheckResult split_check_;
   std::unique_ptr<SortJob> sort_;  // Null without --sort.
   std::atomic<bool> has_several_tasks_ = false;
   std::atomic<int> signal_number_ = 0;
@@ -403,6 +411,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
   StartCleanupProcess();
+  InstallResourceFailureHandlers();
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));

@@ -2,7 +2,6 @@
 
 #include "map/job/output_decoder.h"
 #include "map/job/sample_files.h"
-#include "map/job/split_check.h"
 #include "map/output/output_merger.h"
 
 namespace flockfork {
@@ -59,11 +58,11 @@ absl::StatusOr<std::string> MergeOutputs(const proto::ProgramDescription& progra
 
 }  // namespace
 
-absl::Status RunSplitCheck(const proto::ProgramDescription& program,
-                           std::optional<uint64_t> header_line_count, TaskCutter& cutter,
-                           JobQueue& queue) {
+absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& program,
+                                               std::optional<uint64_t> header_line_count,
+                                               TaskCutter& cutter, JobQueue& queue) {
   FF_ASSIGN_OR_RETURN(const InputTask* first_task, cutter.PeekTask(/*skipped_count=*/0, {}));
-  if (first_task->is_last) return absl::OkStatus();  // The input is not cut.
+  if (first_task->is_last) return SplitCheckResult();  // The input is not cut.
   return CheckSplitIndependence(
       [&cutter](size_t size_factor) { return ReadInputSample(cutter, size_factor, {}); },
       {.run_samples = std::bind_front(RunSamples, std::ref(queue)),

@@ -4,13 +4,14 @@
 
 #include "map/input/task_cutter.h"
 #include "map/job/job_queue.h"
+#include "map/job/split_check.h"
 #include "proto/map.pb.h"
 
 namespace flockfork {
 
 // Runs CheckSplitIndependence as tasks of `queue`, which must have clones and no other task.
-absl::Status RunSplitCheck(const proto::ProgramDescription& program,
-                           std::optional<uint64_t> header_line_count, TaskCutter& cutter,
-                           JobQueue& queue);
+absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& program,
+                                               std::optional<uint64_t> header_line_count,
+                                               TaskCutter& cutter, JobQueue& queue);
 
 }  // namespace flockfork

@@ -128,7 +128,8 @@ absl::Status CheckOrder(const CheckedProgram& program, size_t input_count,
 }
 
 // Returns false if the outputs agree only because the program wrote nothing for the records.
-absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram& program) {
+absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram& program,
+                                 SplitCheckResult& result) {
   // A known dependence is harmless only if the very tasks of the job do not show it.
   const bool is_exact = !program.known_dependence.empty();
   std::vector<InputTexts> parts = is_exact ? sample.job_parts : sample.tasks;
@@ -154,6 +155,9 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   if (outputs->whole == outputs->split) return outputs->IsInformative(comparator);
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
   FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
+  result.has_varying_records =
+      std::ranges::any_of(comparator.ListUnmatchedLines(outputs->split, repeated_outputs.split),
+                          [](const OutputLine& line) { return !line.text.starts_with('@'); });
   if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole,
                                       outputs->second_task) ||
       !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split,
@@ -172,6 +176,19 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   return outputs->IsInformative(comparator);
 }
 
+// The sample's duplicates have new names, since a program may keep its reads in a dictionary. This
+// runs `texts` twice in one task, and in two tasks. Counting lines ignores times and order.
+absl::StatusOr<bool> TestRepeatedNames(const InputTexts& texts, const CheckedProgram& program) {
+  const auto outputs = program.run_samples(std::array{ConcatenateTexts(texts, texts), texts});
+  // A program that rejects repeated names gives no wrong answer for them.
+  if (absl::IsAborted(outputs.status())) return false;
+  FF_RETURN_IF_ERROR(outputs.status());
+  const auto whole = program.merge_outputs(std::span(*outputs).first(1));
+  const auto split = program.merge_outputs(std::array{outputs->back(), outputs->back()});
+  return whole.ok() && split.ok() &&
+         std::ranges::count(*whole, '\n') != std::ranges::count(*split, '\n');
+}
+
 // Returns whether a larger sample could reach a limit that `sample` does not.
 bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& program) {
   return !program.known_dependence.empty() ||
@@ -182,14 +199,16 @@ bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& progr
 
 }  // namespace
 
-absl::Status CheckSplitIndependence(const SampleReader& read_sample,
-                                    const CheckedProgram& program) {
+absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read_sample,
+                                                        const CheckedProgram& program) {
   absl::StatusOr<bool> is_conclusive;
   bool is_complete = false;
   size_t size_factor = 1;
+  SplitCheckResult result;
+  InputTexts first_task;
   while (true) {
     FF_ASSIGN_OR_RETURN(const std::optional<InputSample> sample, read_sample(size_factor));
-    if (!sample.has_value()) return absl::OkStatus();
+    if (!sample.has_value()) return result;
     const bool can_grow = !sample->is_whole_input && size_factor < kLargeSampleFactor;
     if (can_grow && IsBelowPossibleLimit(*sample, program)) {
       size_factor *= 2;
@@ -200,7 +219,8 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
       return absl::FailedPreconditionError(
           absl::StrFormat("%s, or pass --allow-split-dependence", program.known_dependence));
     }
-    is_conclusive = CheckSample(*sample, program);
+    is_conclusive = CheckSample(*sample, program, result);
+    first_task = sample->tasks[0];
     // A filter that selects no record of a small sample shows nothing, or fails as grep does.
     const bool needs_larger_sample =
         is_conclusive.ok() ? !*is_conclusive : absl::IsAborted(is_conclusive.status());
@@ -211,7 +231,11 @@ absl::Status CheckSplitIndependence(const SampleReader& read_sample,
     return MakeRefusal(program, "the program's output may depend on where the input is cut",
                        "The program wrote nothing for a sample of the input.");
   }
-  return is_conclusive.status();
+  FF_RETURN_IF_ERROR(is_conclusive.status());
+  // A known aligner treats each read by itself.
+  if (is_complete || program.may_reorder_lines) return result;
+  FF_ASSIGN_OR_RETURN(result.relates_equal_names, TestRepeatedNames(first_task, program));
+  return result;
 }
 
 }  // namespace flockfork

@@ -41,8 +41,15 @@ struct CheckedProgram {
 // Calls ReadInputSample at the start of the input.
 using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(size_t size_factor)>;
 
+// What the sample has shown about a program that passes.
+struct SplitCheckResult {
+  bool relates_equal_names = false;  // Its output depends on the cuts if the input repeats a name.
+  bool has_varying_records = false;  // Between two runs on the same input.
+};
+
 // Runs a sample whole and in parts. Fails, with the first difference, if the outputs differ in more
 // than two runs on the same input do. Also fails if no sample shows anything.
-absl::Status CheckSplitIndependence(const SampleReader& read_sample, const CheckedProgram& program);
+absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read_sample,
+                                                        const CheckedProgram& program);
 
 }  // namespace flockfork

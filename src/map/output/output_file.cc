@@ -101,6 +101,9 @@ BufferAllocator OutputFile::CreateBufferAllocator() {
 }
 
 absl::Status OutputFile::Write(std::string_view text) {
+  // Streaming the rest fails only if a host is then lost.
+  if (spool_fd_.IsValid() && !CheckSpoolSpace(spool_fd_.Get(), text.size()).ok())
+    FF_RETURN_IF_ERROR(FlushSpool());
   if (spool_fd_.IsValid()) return WriteToSpoolFile(spool_fd_.Get(), text);
   FF_RETURN_IF_ERROR(format_check_.CheckText(text));
   const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
@@ -126,6 +129,7 @@ absl::Status OutputFile::StartSpool() {
 
 absl::Status OutputFile::FlushSpool() {
   const UniqueFd fd = std::exchange(spool_fd_, {});
+  if (!fd.IsValid()) return absl::OkStatus();
   std::vector<char> buffer(kPipeBytes);
   for (uint64_t offset = 0;; offset += buffer.size()) {
     FF_ASSIGN_OR_RETURN(const size_t byte_count,

@@ -38,7 +38,8 @@ class OutputFile {
   absl::Status Write(std::string_view text);
 
   bool IsStream() const { return temporary_path_.empty(); }
-  // Between these calls, Write appends to a temporary file instead of the stream.
+  // Between these calls, Write appends to a temporary file instead of the stream, while
+  // its disk has space.
   absl::Status StartSpool();
   absl::Status FlushSpool();
 

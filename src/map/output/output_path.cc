@@ -21,7 +21,8 @@
 namespace flockfork {
 namespace {
 
-constexpr size_t kCopyBytes = size_t{1} << 30;
+constexpr std::string_view kIncompleteMarker =
+    "flockfork: this file is incomplete; the complete one is flockfork-map-* beside the output\n";
 
 // These include the access control list.
 bool CopyExtendedAttributes(int source_fd, int target_fd) {
@@ -49,14 +50,26 @@ bool CopyMetadata(int source_fd, int target_fd) {
          fchmod(target_fd, status.stx_mode & ACCESSPERMS) == 0;
 }
 
-// Sets errno on failure.
-bool CopyContents(int source_fd, int target_fd) {
-  off_t offset = 0;
-  while (true) {
-    const ssize_t byte_count = sendfile(target_fd, source_fd, &offset, kCopyBytes);
-    if (byte_count < 0) return false;
-    if (byte_count == 0) return ftruncate(target_fd, offset) == 0 && fsync(target_fd) == 0;
+// Copies the bytes from `offset` to `end_offset`, and synchronizes them. Sets errno on failure.
+bool CopyRange(int source_fd, int target_fd, off_t offset, off_t end_offset) {
+  if (lseek(target_fd, offset, SEEK_SET) < 0) return false;
+  while (offset < end_offset) {
+    errno = EIO;  // For an early end of the source.
+    if (sendfile(target_fd, source_fd, &offset, end_offset - offset) <= 0) return false;
   }
+  return fsync(target_fd) == 0;
+}
+
+// The target starts with kIncompleteMarker while it is neither the old nor the new file, so that no
+// reader of SAM, BAM or gzip accepts it. Sets errno on failure.
+bool CopyContents(int source_fd, int target_fd) {
+  struct stat source {};
+  if (fstat(source_fd, &source) != 0) return false;
+  const off_t marker_bytes = std::min<off_t>(source.st_size, std::ssize(kIncompleteMarker));
+  return pwrite(target_fd, kIncompleteMarker.data(), marker_bytes, 0) >= 0 &&
+         fsync(target_fd) == 0 && CopyRange(source_fd, target_fd, marker_bytes, source.st_size) &&
+         ftruncate(target_fd, source.st_size) == 0 && fsync(target_fd) == 0 &&
+         CopyRange(source_fd, target_fd, 0, marker_bytes);
 }
 
 // Allocates the blocks that CopyContents needs, if the file system can. Sets errno on failure.

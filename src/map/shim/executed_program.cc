@@ -6,6 +6,7 @@
 #include <fnmatch.h>
 #include <link.h>
 
+#include <cstring>
 #include <set>
 
 #include "base/unique_fd.h"
@@ -22,6 +23,13 @@ bool HasExecutableFormat(const std::string& path) {
   std::string magic(SELFMAG, '\0');
   return pread(fd.Get(), magic.data(), magic.size(), 0) == SELFMAG &&
          (magic == ELFMAG || magic.starts_with("#!"));
+}
+
+// Returns whether the program is a standard tool that treats its arguments only as text.
+bool OpensNoArgument(const std::string& path, char* const* arguments) {
+  const char* name = basename(path.c_str());
+  if (std::string_view(name) == "busybox" && arguments[1] != nullptr) name = arguments[1];
+  return fnmatch("@(basename|dirname|echo|expr|printf)", name, FNM_EXTMATCH) == 0;
 }
 
 bool HasVariable(char* const* environment, const char* pattern) {
@@ -48,6 +56,7 @@ ExecutedProgram DescribeExecutedProgram(const char* file, bool searches_path,
        HasVariable(environment, "FLOCKFORK_MAP_CONFIG_*") && !BypassesShim(program.path))) {
     return program;
   }
+  if (OpensNoArgument(program.path, arguments)) return program;
   program.lacks_shim = true;
   while (*++arguments != nullptr) program.unobserved_arguments.emplace_back(*arguments);
   return program;

@@ -53,7 +53,9 @@ absl::Status LoadRuntimeLibraries() {
   FF_FOR_EACH_ISAL_FUNCTION(FF_RESOLVE_FORWARDER)
   // glibc now loads the program's libgcc_s, which pthread_exit would otherwise load in each task.
   void* return_address = nullptr;
-  backtrace(&return_address, 1);
+  if (backtrace(&return_address, 1) == 0) {  // A container's image can lack it.
+    dlopen((GetShimDirectory() + "flockfork/libgcc_s.so.1").c_str(), RTLD_NOW | RTLD_LOCAL);
+  }
   return absl::OkStatus();
 }
 

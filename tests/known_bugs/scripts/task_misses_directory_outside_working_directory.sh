@@ -3,7 +3,7 @@
 # Expected: the output of a plain run on the submitting host, or a failure. The control shares the directory.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
-mkdir index && cp ref.fa index/shard0.fa
+mkdir -p index/decoys && cp ref.fa index/decoys/shard0.fa
 if [ "${CONTROL:-0}" != 1 ]; then
   # Restarts the clone host's daemon with its own empty directory `index`, as on a machine with a local disk.
   daemon_pid=$(flockfork local status | awk '$1 == "host1" { print $3 }')
@@ -17,7 +17,7 @@ fi
 mkdir job && mv a_1.fq job && cd job || exit 2
 script='import os, sys
 reads = open(sys.argv[1]).read().split()[1::4]
-shards = [open("../index/shard0.fa").read()] if os.path.isdir("../index") else []
+shards = [open("../index/decoys/shard0.fa").read()] if os.path.isdir("../index/decoys") else []
 for bases in reads: print(any(bases[:20] in shard for shard in shards))'
 timeout 240 flockfork map --host host0 --clones 1 --input a_1.fq --output out.txt -- python3 -c "$script" '{}'
 map_status=$?
