@@ -20,7 +20,7 @@ from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
 
 from promises import clocks, resources
 from promises.client import Client, stage_installation, stage_workload
-from promises.fault_log import ANY_HOST
+from promises.fault_log import ANY_HOST, EXTERNAL_KIND
 from promises.history import History
 from promises.load import run_load
 from promises.local_check import PROFILES, LocalOptions, start_local_check
@@ -51,7 +51,8 @@ def print_coverage(coverage: Counter[str]) -> None:
 
 
 def run_local(arguments: argparse.Namespace) -> int:
-    """Start local pools and check them under random faults. Stops after a failed episode."""
+    """Start local pools and check them under random faults."""
+    violation_count = 0
     pools = [
         (transport, has_backlog, list(profiles))
         for transport in arguments.transport
@@ -78,14 +79,15 @@ def run_local(arguments: argparse.Namespace) -> int:
                 for index in itertools.count():
                     seed = f"{arguments.seed}-{transport}-{profile}-{index}"
                     history = check.run_episode(seed, profile, arguments.history / seed)
-                    if violation_count := report_violations(history, arguments.history / seed):
+                    violation_count += report_violations(history, arguments.history / seed)
+                    if violation_count and not arguments.keep_going:
                         return violation_count
                     coverage += count_coverage(history)
                     fork_count = coverage["forks committed"] + coverage["map ok"]
                     if "faultless" in profile or fork_count >= arguments.forks:
                         break
                 print_coverage(coverage)
-    return 0
+    return violation_count
 
 
 def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Client:
@@ -159,8 +161,8 @@ def run_check(arguments: argparse.Namespace) -> int:
     events, clock_error_seconds = clocks.read_synchronized_events(arguments.history)
     print(f"clock error: {clock_error_seconds:.4f} s")
     if arguments.external_faults:
-        fault = {"host": ANY_HOST, "action": "external", "start_time": 0, "end_time": time.time()}
-        events.append({"kind": "fault", "time": time.time(), **fault})
+        fault = {"host": ANY_HOST, "action": EXTERNAL_KIND, "start_time": 0}
+        events.append({"kind": "fault", "time": time.time(), "end_time": time.time(), **fault})
     history = History(events, max(clock_error_seconds, arguments.clock_error))
     if not history.forks:
         sys.exit(f"{arguments.history} holds no fork")
@@ -193,6 +195,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--mtu", type=int, default=LocalOptions.mtu, help="of every link")
     local.add_argument("--profile", nargs="+", choices=PROFILES, default=[*PROFILES], help="faults")
     local.add_argument("--settings", type=json.loads, default={}, help="of the daemons, as JSON")
+    local.add_argument("--keep-going", action="store_true", help="after an episode's violation")
     local.add_argument(
         "--slack-seconds",
         type=float,

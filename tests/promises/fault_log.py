@@ -1,6 +1,7 @@
 """Which of a history's faults concern a set of hosts during an interval."""
 
 import itertools
+import math
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
@@ -15,6 +16,10 @@ OLD_DISK_KIND = "old-disk"
 KILL_SNAPSHOTS_KIND = "kill-snapshots"
 DAEMON_RESTART_KINDS = ("kill-daemon", ORDERLY_RESTART_KIND)
 HOST_KILL_KINDS = ("kill", "wipe", OLD_DISK_KIND)
+ETCD_OUTAGE_KIND = "etcd-outage"
+EXTERNAL_KIND = "external"  # Stands for faults of every kind that were not recorded.
+# A host with one of these faults still reaches etcd and every other host.
+REACHABLE_HOST_KINDS = ("drop-multicast", "fill-disk", "light-loss", KILL_SNAPSHOTS_KIND)
 LEASE_SECONDS = 3.0
 MAX_RECOVERY_SECONDS = 10.0
 
@@ -27,13 +32,28 @@ def _get_recovery_time(fault: Event) -> float:
     return float(fault["end_time"] + min(LEASE_SECONDS + duration_seconds, MAX_RECOVERY_SECONDS))
 
 
-def _is_overlapping(fault: Event, start_time: float, end_time: float) -> bool:
+def is_overlapping(fault: Event, start_time: float, end_time: float) -> bool:
     return bool(fault["start_time"] < end_time and start_time < _get_recovery_time(fault))
+
+
+def has_kind(faults: Sequence[Event], *kinds: str) -> bool:
+    return any(fault["action"] in (*kinds, EXTERNAL_KIND) for fault in faults)
+
+
+def measure_longest_outage(faults: Sequence[Event]) -> float:
+    """Returns the most seconds for which `faults`, each with one lease to reconnect, had no gap."""
+    longest_seconds, start_time, end_time = 0.0, 0.0, -math.inf
+    for fault in sorted(faults, key=lambda fault: float(fault["start_time"])):
+        if fault["action"] not in REACHABLE_HOST_KINDS:
+            start_time = fault["start_time"] if fault["start_time"] > end_time else start_time
+            end_time = max(end_time, fault["end_time"] + LEASE_SECONDS)
+            longest_seconds = max(longest_seconds, end_time - start_time)
+    return longest_seconds
 
 
 def _find_outages(store_faults: Sequence[Event], stalls: Sequence[Event]) -> Iterator[Event]:
     """Yields the faults of etcd as a whole: of two members at once, or no write for a lease."""
-    outage = {"host": ANY_HOST, "action": "etcd-outage"}
+    outage = {"host": ANY_HOST, "action": ETCD_OUTAGE_KIND}
     for pair in itertools.combinations(store_faults, 2):
         start_time = max(fault["start_time"] for fault in pair)
         end_time = min(fault["end_time"] for fault in pair)
@@ -44,13 +64,21 @@ def _find_outages(store_faults: Sequence[Event], stalls: Sequence[Event]) -> Ite
             yield stall | outage
 
 
+def _has_delay(delays: Sequence[Event], start_time: float, end_time: float) -> bool:
+    return any(
+        delay["start_time"] < end_time and start_time < delay["end_time"] + LEASE_SECONDS
+        for delay in delays
+    )
+
+
 class FaultLog:
     def __init__(self, faults: Sequence[Event], stalls: Sequence[Event]) -> None:
         """`stalls` are the measured intervals in which no etcd member completed a write."""
         store_faults = [fault for fault in faults if fault["host"] in STORE_HOSTS]
         self._faults = [fault for fault in faults if fault["host"] not in STORE_HOSTS]
         self._faults += _find_outages(store_faults, stalls)
-        self._store_delays = [*store_faults, *stalls]
+        self._store_faults = store_faults
+        self._stalls = stalls
 
     def list_faults(
         self, start_time: float, end_time: float, hosts: Collection[str] = (ANY_HOST,)
@@ -62,7 +90,7 @@ class FaultLog:
         return [
             fault
             for fault in self._faults
-            if _is_overlapping(fault, start_time, end_time)
+            if is_overlapping(fault, start_time, end_time)
             and (
                 ANY_HOST in (fault["host"], *hosts)
                 or {fault["host"], fault.get("peer") or fault["host"]} <= {*hosts}
@@ -74,13 +102,14 @@ class FaultLog:
     ) -> bool:
         """Whether one of `kinds` struck `host` within the interval, without time for recovery."""
         return any(
-            fault["action"] in (*kinds, "external") and start_time < fault["end_time"]
+            fault["action"] in (*kinds, EXTERNAL_KIND) and start_time < fault["end_time"]
             for fault in self.list_faults(start_time, end_time, [host])
         )
 
+    def is_store_stalled(self, start_time: float, end_time: float) -> bool:
+        """Whether the probe measured that no etcd member completed a write."""
+        return _has_delay(self._stalls, start_time, end_time)
+
     def is_store_delayed(self, start_time: float, end_time: float) -> bool:
         """Whether a call to etcd may have waited for a disk, an election or a silent member."""
-        return any(
-            delay["start_time"] < end_time and start_time < delay["end_time"] + LEASE_SECONDS
-            for delay in self._store_delays
-        )
+        return _has_delay([*self._store_faults, *self._stalls], start_time, end_time)

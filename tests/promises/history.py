@@ -146,6 +146,26 @@ class Fork(EventList):
         job_host = job_start["host"] if job_start and not self.call.get("is_nested") else ANY_HOST
         return self.history.host_by_machine.get(self.call["machine"], job_host)
 
+    @cached_property
+    def clone_hosts(self) -> set[str]:
+        """The hosts that may run this fork's clones. Empty if the history does not show them."""
+        request = self.history.find_event("request", job=self.call["job"]) or {}
+        hosts = request.get("clone_hosts") or self.history.settings.get("hosts") or []
+        return {*hosts} - {self.parent_host}
+
+    @cached_property
+    def enclosing_attempt(self) -> Attempt | None:
+        """The attempt that is the parent of this nested fork."""
+        attempts = [
+            attempt
+            for fork in (self.history.forks if self.call.get("is_nested") else ())
+            if fork.call["job"] == self.call["job"] and not fork.call.get("is_nested")
+            for start in fork.clone_starts
+            if start["machine"] == self.call["machine"] and start["time"] <= self.start_time
+            if (attempt := fork.find_attempt(start))
+        ]
+        return attempts[-1] if attempts else None
+
     def find_attempt(self, event: Event) -> Attempt | None:
         """Returns the attempt that has recorded `event`."""
         identity = (event.get("member"), event.get("attempt"))
@@ -208,8 +228,6 @@ class History(EventList):
         self.settings: Event = self.find_event("settings") or {}
         # The time that the machine may add to a bound of the system, by scheduling a thread late.
         self.slack_seconds: float = self.settings.get("slack_seconds", DEFAULT_SLACK_SECONDS)
-        if self.find_event("overload"):
-            self.slack_seconds = max(self.slack_seconds, DEFAULT_SLACK_SECONDS)
         self.faults = FaultLog(self.find_events("fault"), self.find_events("store_stall"))
         commands = [event for event in self.events if "fork" not in event]
         self.command_events = group_events(commands, "fork_id")

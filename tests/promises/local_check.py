@@ -6,6 +6,7 @@ and looks for leaks. It has a history of its own.
 
 import contextlib
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -66,6 +67,7 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
         [FaultSchedule.add_mixed_faults, FaultSchedule.add_evaluator_faults],
     ),
 }
+SPARE_SEARCH_PATTERN = re.compile(r"fork_id=(\S+) sought spares")
 MIN_DISK_MIB = 256
 DISK_AUDIT_SECONDS = 420.0  # The audit deletes at an age of 2 minutes, and runs every 5 minutes.
 SOURCE_TIMEOUT_SECONDS = 8  # Below MAX_FAULT_SECONDS, so that clones do lose their page source.
@@ -115,7 +117,7 @@ class LocalCheck:
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
         elif profile.startswith(("resident", "sort")):
             limits = replace(limits, map_kind=profile.partition("-")[0])
-        settings = _get_settings(options)
+        settings = _get_settings(options) | {"hosts": self._hosts}
         client.record_event("settings", slack_seconds=options.slack_seconds, **settings)
         try:
             with (
@@ -133,6 +135,9 @@ class LocalCheck:
             (directory / "logs").mkdir(exist_ok=True)
             for host in (*self._hosts, *STORE_HOSTS):
                 shutil.copy(self._pool.directory / host / "log", directory / "logs" / host)
+        for host in self._hosts:
+            log = (directory / "logs" / host).read_text(errors="replace")
+            client.record_event("spare_searches", fork_ids=SPARE_SEARCH_PATTERN.findall(log))
         return History(read_events(directory))
 
     def _get_daemon_pids(self) -> dict[str, int]:

@@ -136,7 +136,7 @@ def test_listed_clone_is_absent_only_by_a_fault_that_concerns_it(case):
     assert_boundary("check_listed_clones_run", events, *ATTEMPT_CASES[case])
 
 
-@pytest.mark.parametrize("case", ["etcd minority", "complete standby", "kill after the end"])
+@pytest.mark.parametrize("case", ["complete standby", "kill after the end"])
 def test_restart_is_omitted_only_without_pages(case):
     assert_boundary("check_restarts", describe_fork(max_attempts=3), *ATTEMPT_CASES[case])
 

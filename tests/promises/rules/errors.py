@@ -3,16 +3,31 @@
 import errno
 from collections.abc import Iterator
 
-from promises.fault_log import ANY_HOST
-from promises.history import QUEUE_TIMEOUT_PATTERN, Event, Fork, parse_end_time, parse_time
+from promises.fault_log import (
+    ANY_HOST,
+    DAEMON_RESTART_KINDS,
+    KILL_SNAPSHOTS_KIND,
+    has_kind,
+    is_overlapping,
+    measure_longest_outage,
+)
+from promises.history import QUEUE_TIMEOUT_PATTERN, Event, Fork
+from promises.rules.capacity import (
+    get_min_host_capacity,
+    list_competing_forks,
+    may_lack_hosts,
+    may_lack_usable_hosts,
+)
 from promises.rules.excuses import (
+    DAEMON_EXIT_KINDS,
     get_kill_time,
     has_external_cause,
     is_refused_by_drain,
-    list_draining_hosts,
     list_parent_faults,
+    may_lose_parent,
 )
 
+DAEMON_WAIT_SECONDS = 30
 DEFAULT_TIMEOUT_MS = 5000
 # The errors that flockfork.h allows in a pool without faults.
 PERMITTED_ERRORS = {
@@ -34,72 +49,36 @@ PERMITTED_ERRORS = {
 DAEMON_ERRORS = (errno.ECONNREFUSED, errno.ECONNRESET, errno.ETIMEDOUT)
 # Of any call of a member that is being ended, or whose task queue is lost.
 ENDED_MEMBER_ERRORS = (*DAEMON_ERRORS, errno.ECANCELED, errno.EHOSTDOWN, errno.ESTALE)
-# Of the calls that depend on further hosts: those of replicas, of a destination, or of all clones.
-REMOTE_FAULT_ERRORS = {
-    "commit": (errno.ENOSPC, errno.ETIMEDOUT),
-    "read_result": (errno.ETIMEDOUT,),
-    "send": (errno.ETIMEDOUT,),
-    "task_end": (errno.ENOSPC,),
-    "task_output": (errno.EHOSTDOWN,),
-    "task_submit": (errno.EHOSTDOWN, errno.ENOSPC),
-}
-
-
-def _count_concurrent_forks(fork: Fork, end_time: float) -> int:
-    """Returns an upper bound on the other forks that held or awaited hosts during the call."""
-    history = fork.history
-    start_time = fork.start_time - history.slack_seconds
-    reports = [event["report"] for event in history.find_events("inspect", is_audit=True, status=0)]
-    listed_count: int = sum(
-        report["fork_id"] != fork.fork_id
-        and parse_time(report["created_at"]) < end_time
-        and start_time < parse_end_time(report["finished_at"])
-        for report in reports
-    )
-    # A fork that is not committed is not listed, but can have had reservations.
-    unlisted_count: int = sum(
-        other.start_time < end_time and start_time < other.events[-1]["time"]
-        for other in history.forks
-        if not other.audit and other is not fork
-    )
-    return listed_count + unlisted_count
-
-
-def may_lack_hosts(fork: Fork, end_time: float) -> bool:
-    """Whether faults, drains or other forks can have left `fork` too few hosts."""
-    history = fork.history
-    if "max_clone_count" not in history.settings:  # The capacity of the pool is unknown.
-        return True
-    # Stated resources or a large image let one clone fill a host.
-    is_small = "memory_limit_mib" in history.settings
-    host_capacity = 1 if is_small else history.settings["max_clone_count"]
-    return bool(
-        history.faults.list_faults(fork.start_time, end_time)
-        or list_draining_hosts(history, fork.start_time, end_time)
-        or _count_concurrent_forks(fork, end_time) >= host_capacity
-    )
+# The calls that a parent repeats after a restart of its daemon.
+REPEATABLE_CALL_KINDS = ("clone_list", "get_member", "join", "kill", "read_result")
 
 
 def _is_fork_error_permitted(fork: Fork, outcome: Event, has_expired: bool) -> bool:
-    history = fork.history
-    times = (fork.start_time, outcome["time"])
-    has_fault = bool(history.faults.list_faults(*times))
-    is_short = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
-    if -outcome["result"] in DAEMON_ERRORS and list_parent_faults(fork, outcome["time"]):
+    end_time = outcome["time"]
+    parent_faults = list_parent_faults(fork, end_time)
+    has_fault = any(is_overlapping(fault, fork.start_time, end_time) for fault in parent_faults)
+    if outcome["result"] == -errno.ECONNREFUSED:
+        return has_kind(parent_faults, *DAEMON_EXIT_KINDS)
+    if -outcome["result"] in DAEMON_ERRORS and (has_fault or _may_lose_snapshot(fork, end_time)):
         return True
     if outcome["result"] == -errno.ETIMEDOUT:
-        # A wait in the queue can leave too little time for the start.
-        may_have_waited = bool(history.settings) and may_lack_hosts(fork, outcome["time"])
-        return has_expired and (has_fault or is_short or may_have_waited)
+        is_short = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
+        # A wait in the queue, or the transfers of other forks, can leave too little time.
+        is_busy = len(list_competing_forks(fork, end_time)) >= get_min_host_capacity(fork) > 0
+        may_have_waited = bool(fork.history.settings) and may_lack_hosts(fork, end_time)
+        has_fault = bool(fork.history.faults.list_faults(fork.start_time, end_time))
+        return has_expired and (has_fault or is_short or is_busy or may_have_waited)
     if outcome["result"] != -errno.EAGAIN:
         return False
     if "starts no new fork" in outcome["error"]:
-        return is_refused_by_drain(history, outcome, outcome["error"], [fork.parent_host])
-    if is_short and has_expired and _count_concurrent_forks(fork, outcome["time"]):
-        return True  # A host declines a fork that collides with another, even if it has room.
+        return is_refused_by_drain(fork.history, outcome, outcome["error"], [fork.parent_host])
     # A fork waits for busy hosts until its timeout, but not for those that are down or draining.
-    may_end_early = has_fault or bool(list_draining_hosts(history, *times))
-    return (has_expired or may_end_early) and may_lack_hosts(fork, outcome["time"])
+    return (may_lack_hosts if has_expired else may_lack_usable_hosts)(fork, end_time)
+
+
+def _may_lose_snapshot(fork: Fork, end_time: float) -> bool:
+    is_killed = has_kind(list_parent_faults(fork, end_time), KILL_SNAPSHOTS_KIND)
+    return is_killed or may_lose_parent(fork, end_time)
 
 
 def check_fork_outcome(fork: Fork) -> Iterator[object]:
@@ -107,9 +86,10 @@ def check_fork_outcome(fork: Fork) -> Iterator[object]:
     history = fork.history
     for outcome in fork.find_events("fork"):
         deadline = outcome["call_time"] + (fork.call["timeout_ms"] or DEFAULT_TIMEOUT_MS) / 1000
+        times = (deadline, outcome["time"])
         if outcome["time"] > deadline + history.slack_seconds and not (
-            list_parent_faults(fork, outcome["time"])
-            or history.faults.is_store_delayed(deadline, outcome["time"])
+            any(is_overlapping(fault, *times) for fault in list_parent_faults(fork, times[1]))
+            or history.faults.is_store_delayed(*times)
         ):
             yield "late", outcome
         has_expired = outcome["time"] >= deadline
@@ -127,30 +107,59 @@ def is_abort_error(fork: Fork, call: Event) -> bool:
     return bool(
         get_kill_time(fork) <= call["time"]
         or 0 < timeout_seconds <= call["time"] - fork.start_time
-        or list_parent_faults(fork, call["time"])
+        or _may_lose_snapshot(fork, call["time"])
     )
 
 
-def _is_error_excused(fork: Fork, call: Event) -> bool:
+def _has_remote_cause(fork: Fork, call: Event) -> bool:
+    """Whether a fault of a replica's host, of the destination or of all clones explains `call`."""
     faults = fork.history.faults
-    times = (fork.start_time, call["time"])
-    if -call["result"] in REMOTE_FAULT_ERRORS.get(call["kind"], ()):
-        start_time = call["call_time"] if call["result"] == -errno.ETIMEDOUT else fork.start_time
-        kinds = {fault["action"] for fault in faults.list_faults(start_time, call["time"])}
-        if call["result"] == -errno.ENOSPC:
-            kinds &= {"fill-disk", "external"}
-        if kinds:
-            return True
+    kind, times = call["kind"], (call["call_time"], call["time"])
+    if call["result"] == -errno.ENOSPC and kind in ("commit", "task_end", "task_submit"):
+        host = ANY_HOST if kind == "commit" else fork.parent_host
+        return has_kind(faults.list_faults(*times, [host]), "fill-disk")
+    if call["result"] == -errno.ETIMEDOUT and kind == "send":
+        members = (call["member"], call["destination"])
+        hosts = [attempt.host for attempt in fork.attempts if attempt.clone_id in members]
+        return bool(faults.list_faults(*times, [fork.parent_host, *hosts]))
+    if call["result"] == -errno.ETIMEDOUT and kind in ("commit", "read_result"):
+        # Another host replaces one replica's, and either replica serves a read.
+        return len({fault["host"] for fault in faults.list_faults(*times)}) > 1
+    if call["result"] == -errno.EHOSTDOWN and kind in ("task_output", "task_submit"):
+        end_time = call["time"] + fork.history.slack_seconds
+        return all(attempt.end_time < end_time for attempt in fork.attempts) and any(
+            attempt.state == "failed" and has_external_cause(fork, attempt)
+            for attempt in fork.attempts
+        )
+    return False
+
+
+def may_fail_parent_call(fork: Fork, call: Event) -> bool:
+    """Whether a fault of etcd or the parent's host was in progress, or has had a lasting effect."""
+    times = (call["call_time"], call["time"])
+    faults = [f for f in list_parent_faults(fork, call["time"]) if is_overlapping(f, *times)]
+    if call["kind"] in REPEATABLE_CALL_KINDS and not fork.call.get("is_nested"):
+        has_other_fault = any(fault["action"] not in DAEMON_RESTART_KINDS for fault in faults)
+        return has_other_fault or measure_longest_outage(faults) >= DAEMON_WAIT_SECONDS
+    is_lost = (_may_lose_snapshot if fork.is_elastic else may_lose_parent)(fork, call["time"])
+    return is_lost or bool(faults)
+
+
+def _is_error_excused(fork: Fork, call: Event) -> bool:
+    if _has_remote_cause(fork, call):
+        return True
     if -call["result"] not in ENDED_MEMBER_ERRORS:
         return False
     if not call.get("member"):
-        return bool(list_parent_faults(fork, call["time"]))
+        return may_fail_parent_call(fork, call)
     attempt = fork.find_attempt(call)
     hosts = [attempt.host if attempt else ANY_HOST]
-    if "task" in call.get("name", call["kind"]):  # No standby replaces the queue.
+    is_task_call = "task" in call.get("name", call["kind"])
+    if is_task_call:  # No standby replaces the queue.
         hosts.append(fork.parent_host)
     return bool(
-        faults.list_faults(*times, hosts)
+        fork.history.faults.list_faults(call["call_time"], call["time"], hosts)
+        or (is_task_call and may_lose_parent(fork, call["time"]))
         or get_kill_time(fork) <= call["time"]
         or (attempt and attempt.state == "failed" and has_external_cause(fork, attempt))
     )

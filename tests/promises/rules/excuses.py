@@ -6,13 +6,20 @@ from collections.abc import Collection, Sequence
 from promises.fault_log import (
     ANY_HOST,
     DAEMON_RESTART_KINDS,
+    ETCD_OUTAGE_KIND,
     HOST_KILL_KINDS,
     KILL_SNAPSHOTS_KIND,
+    LEASE_SECONDS,
     ORDERLY_RESTART_KIND,
+    has_kind,
+    is_overlapping,
+    measure_longest_outage,
 )
 from promises.history import Attempt, Event, Fork, History, get_node_name
 
 QUEUE_EXIT_SECONDS = 2.0
+PARENT_LOSS_SECONDS = LEASE_SECONDS + 5  # Member 0 fails once its lease has been expired for 5 s.
+DEFAULT_SOURCE_TIMEOUT_SECONDS = 60
 DAEMON_EXIT_KINDS = (*DAEMON_RESTART_KINDS, *HOST_KILL_KINDS)
 # A memory server on a slow or lossy link is not lost, so no standby replaces it.
 SERVER_LOSS_KINDS = (
@@ -61,18 +68,62 @@ def list_attempt_faults(fork: Fork, attempt: Attempt) -> list[Event]:
     return fork.history.faults.list_faults(attempt.request_time, attempt.end_time, [attempt.host])
 
 
-def may_lack_pages(fork: Fork, attempt: Attempt) -> bool:
-    """Whether a fault can have cut `attempt` off from its pages or its standalone queue."""
+def may_lose_parent(fork: Fork, end_time: float) -> bool:
+    """Whether a fault can have ended member 0, and with it its messages, barriers and tasks."""
+    faults = list_parent_faults(fork, end_time)
+    return any(fault["action"] != ETCD_OUTAGE_KIND for fault in faults) and (
+        has_kind(faults, *DAEMON_EXIT_KINDS)
+        or measure_longest_outage(faults) >= PARENT_LOSS_SECONDS
+        or _may_lose_enclosing_attempt(fork)
+    )
+
+
+def _may_lose_enclosing_attempt(fork: Fork) -> bool:
+    attempt = fork.enclosing_attempt
+    return attempt.state == "failed" if attempt else bool(fork.call.get("is_nested"))
+
+
+def _list_source_faults(fork: Fork, attempt: Attempt) -> list[Event]:
+    """Returns the faults between `attempt` and its pages or its standalone queue, also old ones."""
     inspections = fork.find_events("inspect", status=0)
-    return any(
-        fault["host"] != fork.parent_host
+    return [
+        fault
+        for fault in list_parent_faults(fork, attempt.end_time, [attempt.host])
+        if fault.get("peer") or fault in list_parent_faults(fork, attempt.end_time)
+        if fault["host"] != fork.parent_host
         or fork.call["is_ordered"]
         or not is_masked_by_standby(
             fork.history, fault, inspections, attempt.end_time, [attempt.host]
         )
-        for fault in list_parent_faults(fork, attempt.end_time, [attempt.host])
-        if fault.get("peer") or fault in list_parent_faults(fork, attempt.end_time)
+    ]
+
+
+def _may_lose_source(fork: Fork, attempt: Attempt) -> bool:
+    """Whether the snapshot or the standalone queue can have ended before `attempt` did."""
+    faults = _list_source_faults(fork, attempt)
+    ends_with_parent = fork.call["is_ordered"] or fork.call.get("is_nested")
+    return has_kind(faults, *DAEMON_EXIT_KINDS, KILL_SNAPSHOTS_KIND) or bool(
+        faults and ends_with_parent and may_lose_parent(fork, attempt.end_time)
     )
+
+
+def _list_source_interruptions(fork: Fork, attempt: Attempt) -> list[Event]:
+    times = (attempt.request_time, attempt.end_time)
+    return [fault for fault in _list_source_faults(fork, attempt) if is_overlapping(fault, *times)]
+
+
+def may_lack_pages(fork: Fork, attempt: Attempt) -> bool:
+    """Whether a fault can have cut `attempt` off from its pages or its standalone queue."""
+    return _may_lose_source(fork, attempt) or bool(_list_source_interruptions(fork, attempt))
+
+
+def may_lack_pages_for_restart(fork: Fork, attempt: Attempt) -> bool:
+    """Whether the source can have ended, or been unreachable for source_timeout_seconds."""
+    settings = fork.history.settings
+    timeout_seconds = settings.get("source_timeout_seconds", DEFAULT_SOURCE_TIMEOUT_SECONDS)
+    # Pages need no etcd.
+    faults = [f for f in _list_source_interruptions(fork, attempt) if f["host"] != ANY_HOST]
+    return _may_lose_source(fork, attempt) or measure_longest_outage(faults) >= timeout_seconds
 
 
 def get_attempt_limit(fork: Fork, clone_id: int) -> int:

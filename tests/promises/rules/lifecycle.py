@@ -5,14 +5,17 @@ import itertools
 from collections.abc import Iterator
 
 from promises.history import Attempt, Event, Fork, group_events
+from promises.rules.capacity import may_lack_hosts
 from promises.rules.excuses import (
     get_attempt_limit,
     has_external_cause,
-    list_parent_faults,
     may_be_killed,
-    may_lack_pages,
+    may_lack_pages_for_restart,
     may_lose_outcome,
+    may_lose_parent,
 )
+
+DEFAULT_RESTART_TIMEOUT_SECONDS = 60
 
 
 def _get_observations(fork: Fork) -> list[Event]:
@@ -35,8 +38,16 @@ def _has_waited_until_queue_end(fork: Fork, attempt: Attempt) -> bool:
     queue_end = fork.find_event("task_close_call") or fork.find_event("planned_exit", member=0)
     is_waiting = fork.is_elastic and attempt.number > 1 and not attempt.host
     end_time = attempt.end_time + fork.history.report_error_seconds
-    has_ended = (queue_end and queue_end["time"] <= end_time) or list_parent_faults(fork, end_time)
+    has_ended = (queue_end and queue_end["time"] <= end_time) or may_lose_parent(fork, end_time)
     return bool(is_waiting and has_ended and "task queue" in attempt.failure_reason)
+
+
+def _has_restart_timed_out(fork: Fork, attempt: Attempt) -> bool:
+    """Whether `attempt` lacked a host for restart_timeout_seconds. An elastic fork waits longer."""
+    settings = fork.history.settings
+    timeout_seconds = settings.get("restart_timeout_seconds", DEFAULT_RESTART_TIMEOUT_SECONDS)
+    has_expired = not attempt.host and attempt.end_time - attempt.request_time >= timeout_seconds
+    return has_expired and not fork.is_elastic and may_lack_hosts(fork, attempt.end_time)
 
 
 def check_final_states(fork: Fork) -> Iterator[object]:
@@ -94,7 +105,8 @@ def check_restarts(fork: Fork) -> Iterator[object]:
         if has_attempts_left and not (
             may_be_killed(fork, attempt)
             or _has_waited_until_queue_end(fork, attempt)
-            or may_lack_pages(fork, attempt)
+            or may_lack_pages_for_restart(fork, attempt)
+            or _has_restart_timed_out(fork, attempt)
         ):
             yield attempt
         if attempt.number > get_attempt_limit(fork, attempt.clone_id):

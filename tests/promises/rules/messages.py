@@ -5,7 +5,7 @@ import itertools
 from collections.abc import Iterator
 
 from promises.history import Event, Fork, group_events
-from promises.rules.excuses import has_external_cause, list_parent_faults
+from promises.rules.excuses import has_external_cause, list_parent_faults, may_lose_parent
 
 DELIVERY_SECONDS = 1.5  # Below the workload's receive timeout.
 
@@ -94,7 +94,7 @@ def check_barrier_failure(fork: Fork) -> Iterator[object]:
             yield failure, success
         callers = fork.find_events("barrier_call", number=failure["number"])
         has_absent_member = {call["member"] for call in callers} != {0, *fork.clone_ids}
-        has_lost_member = list_parent_faults(fork, failure["time"]) or any(
+        has_lost_member = may_lose_parent(fork, failure["time"]) or any(
             attempt.state == "failed" and has_external_cause(fork, attempt)
             for attempt in fork.attempts
         )

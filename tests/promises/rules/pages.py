@@ -4,12 +4,12 @@ import re
 import signal
 from collections.abc import Iterator
 
-from promises.history import SINGLE_JOB_USER_IDS, Fork
-from promises.rules.errors import may_lack_hosts
+from promises.history import SINGLE_JOB_USER_IDS, Attempt, Fork
+from promises.rules.capacity import may_lack_hosts
 from promises.rules.excuses import has_external_cause
 
 CRASH_PATTERN = re.compile(r"SIG(SEGV|ILL|ABRT|BUS|FPE|TRAP)|signal (4|5|6|7|8|11)\b")
-MIN_SPARE_DELAY_SECONDS = 0.05  # A faster ff_fork has replaced no host by a spare.
+RESTART_ROUND_SECONDS = 3.0
 
 
 def check_page_contents(fork: Fork) -> Iterator[object]:
@@ -58,6 +58,11 @@ def check_no_crash(fork: Fork) -> Iterator[object]:
             yield child_exit
 
 
+def _may_repeat_restore(attempt: Attempt) -> bool:
+    """Whether `attempt` is a restart whose first restore can have timed out."""
+    return attempt.number > 1 and attempt.start_time - attempt.request_time >= RESTART_ROUND_SECONDS
+
+
 def check_reuse_isolation(fork: Fork) -> Iterator[object]:
     """A host that has had no page of a user reuses none, although it has equal pages of others."""
     if not fork.audit or fork.call["uid"] not in SINGLE_JOB_USER_IDS:
@@ -66,6 +71,7 @@ def check_reuse_isolation(fork: Fork) -> Iterator[object]:
         return
     outcome = fork.find_event("fork") or fork.events[-1]
     servers = fork.audit["memory_servers"] + fork.audit["filling_standbys"]
+    spare_searches = fork.history.find_events("spare_searches")
     for member in fork.audit["members"]:
         attempt = fork.final_attempts[member["clone_id"]]
         if attempt.number == 1:
@@ -76,10 +82,10 @@ def check_reuse_isolation(fork: Fork) -> Iterator[object]:
             # No record names the hosts of nested forks' standbys, of spares or of former standbys.
             has_had_pages = (
                 member["host"] in servers
-                or len(fork.attempts) > len(fork.final_attempts) + 1
                 or sum(other.host == attempt.host for other in fork.attempts) > 1
                 or len(fork.history.find_events("fork_call", uid=fork.call["uid"])) > 1
-                or outcome["time"] - fork.start_time > MIN_SPARE_DELAY_SECONDS
+                or any(fork.fork_id in search["fork_ids"] for search in spare_searches)
+                or any(map(_may_repeat_restore, fork.attempts))
                 or may_lack_hosts(fork, attempt.end_time)
             )
         if member["paging"]["reused_bytes"] > 0 and not has_had_pages:

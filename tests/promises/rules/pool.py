@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from promises.fault_log import HOST_KILL_KINDS
 from promises.history import Event, History, group_events, list_attempts
+from promises.rules.queue import get_running_interval
 
 KILLED_STATUSES = (-signal.SIGKILL, 128 + signal.SIGKILL)
 
@@ -65,14 +66,14 @@ def check_drained_hosts(history: History) -> Iterator[object]:
     """A draining host gets no clone or restart, and runs none once `drain` has returned."""
     reports = [event["report"] for event in history.find_events("inspect", is_audit=True, status=0)]
     attempts = [(report, attempt) for report in reports for attempt in list_attempts(report)]
+    forks = {fork.fork_id: fork for fork in history.forks}
     for drain in history.find_events("drain", is_confirmed=True):
         for report, attempt in attempts:
             # A restart can get a host that was reserved for a sibling's, slightly earlier.
             request_time = attempt.request_time - history.slack_seconds * (attempt.number > 1)
             is_new = history.is_before(drain["start_time"], request_time)
-            has_outlasted = attempt.state == "succeeded" and attempt.end_time > drain.get(
-                "idle_time", math.inf
-            )
+            interval = get_running_interval(history, forks.get(report["fork_id"]), attempt)
+            has_outlasted = interval[1] > max(interval[0], drain.get("idle_time", math.inf))
             has_started = min(attempt.start_time, attempt.end_time) < drain["end_time"]
             if attempt.host == drain["host"] and has_started and (is_new or has_outlasted):
                 yield drain, report["fork_id"], attempt

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
-from promises.fault_log import ANY_HOST, DAEMON_RESTART_KINDS
+from promises.fault_log import ANY_HOST, DAEMON_RESTART_KINDS, ETCD_OUTAGE_KIND
 from promises.history import (
     TIME_RESOLUTION_SECONDS,
     Attempt,
@@ -40,7 +40,7 @@ def find_overlaps(
         yield [item for _, item in active]
 
 
-def _get_running_interval(
+def get_running_interval(
     history: History, fork: Fork | None, attempt: Attempt
 ) -> tuple[float, float]:
     """Returns an interval throughout which `attempt` occupied its host. It can be empty."""
@@ -64,7 +64,7 @@ def _find_concurrent_attempts(history: History, key: str) -> Iterator[list[Event
         for job in history.jobs
         for report in job.reports
         for attempt in list_attempts(report)
-        for interval in [_get_running_interval(history, forks.get(report["fork_id"]), attempt)]
+        for interval in [get_running_interval(history, forks.get(report["fork_id"]), attempt)]
         if interval[0] < interval[1]
     ]
     for group in group_events(attempts, key).values():
@@ -121,7 +121,7 @@ def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     hosts = (*older["job_hosts"], *newer["job_hosts"], *(older["clone_hosts"] or [ANY_HOST]))
     return bool(
         history.faults.list_faults(*times, hosts)
-        or history.faults.is_store_delayed(*times)
+        or history.faults.is_store_stalled(*times)
         or any({ANY_HOST, name} & {*hosts} for name in list_draining_hosts(history, *times))
     )
 
@@ -199,8 +199,11 @@ def _may_fail_job(history: History, job: Job, faults: list[Event], end_time: flo
         and fault["action"] in DAEMON_RESTART_KINDS
         and fault["end_time"] - fault["start_time"] < wait_seconds
     ]
-    if restarts or job.hosts[0] == job.hosts[-1]:  # A new fork needs the parent.
+    if restarts:  # A new fork needs etcd and the parent.
         return restarts != faults
+    faults = [fault for fault in faults if fault["action"] != ETCD_OUTAGE_KIND]
+    if job.hosts[0] == job.hosts[-1]:
+        return bool(faults)
     hosts = [attempt.host for report in job.reports for attempt in list_attempts(report)]
     return any(
         fault["host"] != job.hosts[-1]

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from promises.fault_log import HOST_KILL_KINDS
 from promises.history import Event, Fork, group_events
-from promises.rules.errors import is_abort_error
-from promises.rules.excuses import QUEUE_EXIT_SECONDS, get_kill_time, list_parent_faults
+from promises.rules.errors import is_abort_error, may_fail_parent_call
+from promises.rules.excuses import QUEUE_EXIT_SECONDS, get_kill_time
 
 FF_TASK_CRASHED = 1
 FF_TASK_FATAL = 2
@@ -97,7 +97,7 @@ def check_task_job_survives(fork: Fork) -> Iterator[object]:
             if fork.history.is_before(call["time"], commit["call_time"])
         ]
         is_permitted = call["result"] == -errno.EHOSTDOWN and not later_commits
-        if not is_permitted and not list_parent_faults(fork, call["time"]):
+        if not is_permitted and not may_fail_parent_call(fork, call):
             yield call, later_commits
 
 

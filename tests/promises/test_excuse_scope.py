@@ -1,0 +1,155 @@
+"""Pairs of histories: how long a fault excuses a failure, and which calls and hosts it covers."""
+
+import errno
+
+import pytest
+
+from promises.history import SINGLE_JOB_USER_IDS
+from promises.requests import FULL_POOL_SETTINGS
+from promises.test_excuses import (
+    SETTINGS,
+    assert_boundary,
+    describe_attempt,
+    describe_call,
+    describe_drain,
+    describe_event,
+    describe_fault,
+    describe_fork,
+    describe_inspection,
+    describe_member,
+    describe_outcome,
+    format_time,
+)
+from promises.test_queue_rules import describe_job
+
+EARLY_RESTART = describe_fault("parent", "kill-daemon", (31, 32))
+EARLY_PAUSE = describe_fault("parent", "pause", (31, 32))
+LONG_PAUSE = describe_fault("parent", "pause", (31, 49))
+ETCD_OUTAGE = [describe_fault(store, times=(31, 49)) for store in ("store0", "store1")]
+
+
+@pytest.mark.parametrize(
+    "unexcused",
+    [[describe_fault("parent", "pause")], [LONG_PAUSE | {"action": "light-loss"}], ETCD_OUTAGE],
+    ids=["short pause", "light loss", "etcd"],
+)
+def test_restart_is_omitted_only_after_the_source_timeout(unexcused):
+    events = [SETTINGS | {"source_timeout_seconds": 8}, *describe_fork(max_attempts=3)]
+    assert_boundary("check_restarts", events, [LONG_PAUSE], unexcused)
+
+
+def test_restart_without_a_host_fails_only_at_the_restart_timeout():
+    def describe_restart(end_time):
+        attempts = describe_attempt("a", times=(30, 35)), describe_attempt("", times=(35, end_time))
+        return describe_fork(describe_member(1, *attempts), max_attempts=3)
+
+    events = [SETTINGS | {"restart_timeout_seconds": 20}, EARLY_PAUSE]
+    assert_boundary("check_restarts", events, describe_restart(56), describe_restart(54))
+
+
+def test_ended_pause_excuses_no_later_attempt():
+    attempts = describe_attempt("a", times=(30, 40)), describe_attempt("b", times=(41, 50))
+    events = describe_fork(describe_member(1, *attempts), max_attempts=2)
+    assert_boundary("check_failure_has_cause", events, [EARLY_RESTART], [EARLY_PAUSE])
+
+
+@pytest.mark.parametrize(
+    "rule, kind, member",
+    [
+        ("check_errors", "send", 0),
+        ("check_errors", "task_claim", 1),
+        ("check_task_job_survives", "task_submit", 0),
+    ],
+)
+def test_ended_pause_excuses_no_later_call(rule, kind, member):
+    events = describe_fork(describe_member(1, describe_attempt("a", "succeeded")))
+    events.append(describe_event(kind, member, result=-errno.ECONNRESET))
+    assert_boundary(rule, events, [EARLY_RESTART], [EARLY_PAUSE])
+
+
+def test_short_pause_of_the_parent_breaks_no_barrier():
+    events = [describe_event("barrier_call", member, number=1) for member in (0, 1)]
+    events += [*describe_fork(), describe_event("barrier", 1, number=1, result=-errno.EHOSTDOWN)]
+    events[-2]["report"]["members"][0]["state"] = "succeeded"
+    assert_boundary("check_barrier_failure", events, [LONG_PAUSE], [EARLY_PAUSE])
+
+
+def test_join_survives_a_restart_of_the_daemon():
+    events = [*describe_fork(), describe_event("join", result=-errno.ECONNREFUSED)]
+    restarts = ([describe_fault("parent", "kill-daemon", (time, 46))] for time in (14, 44))
+    assert_boundary("check_errors", events, *restarts)
+
+
+@pytest.mark.parametrize("kind", ["commit", "read_result", "send"])
+def test_fault_of_one_other_host_excuses_no_timeout(kind):
+    call = describe_event(kind, 1, result=-errno.ETIMEDOUT, call_time=40, destination=0)
+    events = [*describe_fork(), call, describe_fault("b")]
+    second_fault = describe_fault("parent" if kind == "send" else "c")
+    assert_boundary("check_errors", events, [second_fault], [])
+
+
+def test_enospc_needs_a_full_disk_during_the_call():
+    events = [*describe_fork(), describe_event("commit", member=1, result=-errno.ENOSPC)]
+    faults = ([describe_fault("b", "fill-disk", times)] for times in ((44, 46), (31, 32)))
+    assert_boundary("check_errors", events, *faults)
+
+
+@pytest.mark.parametrize("describe_absence", [describe_drain, describe_fault])
+def test_fork_fails_early_only_if_too_few_hosts_are_usable(describe_absence):
+    events = [SETTINGS | {"hosts": ["parent", *"abc"]}, *describe_call()]
+    events += [describe_outcome(errno.EAGAIN, 1), describe_absence("a", times=(20, 40))]
+    assert_boundary("check_fork_outcome", events, [describe_absence("b", times=(20, 40))], [])
+
+
+def describe_other_forks(*intervals):
+    return [
+        describe_inspection([], fork_id=str(index), created_at=start_time, finished_at=end_time)
+        for index, interval in enumerate(intervals)
+        for start_time, end_time in [map(format_time, interval)]
+    ]
+
+
+@pytest.mark.parametrize(
+    "intervals", [[(30, 40)], [(20, 30), (32, 40)]], ids=["collision", "successive forks"]
+)
+def test_eagain_needs_enough_simultaneous_forks_to_fill_a_host(intervals):
+    events = [SETTINGS, *describe_call(timeout_ms=3000), describe_outcome(errno.EAGAIN, 3)]
+    excused = describe_other_forks((30, 40), (32, 40))
+    assert_boundary("check_fork_outcome", events, excused, describe_other_forks(*intervals))
+
+
+def test_connection_is_refused_only_without_a_daemon():
+    events = [SETTINGS, *describe_call(), describe_outcome(errno.ECONNREFUSED, 2)]
+    assert_boundary("check_fork_outcome", events, [EARLY_RESTART], [EARLY_PAUSE])
+
+
+@pytest.mark.parametrize(
+    "unexcused", [EARLY_PAUSE, {"kind": "overload", "time": 60}], ids=["ended pause", "overload"]
+)
+def test_fork_is_late_only_by_a_fault_at_its_deadline(unexcused):
+    events = [SETTINGS, *describe_call(timeout_ms=10_000), describe_outcome(0, 11)]
+    assert_boundary("check_fork_outcome", events, [LONG_PAUSE], [unexcused])
+
+
+def test_fault_of_one_etcd_member_excuses_no_overtaking():
+    events = [SETTINGS | FULL_POOL_SETTINGS, describe_fault("store0")]
+    events += describe_job("older", times=(0, 60)) + describe_job("newer", times=(40, 40))
+    assert_boundary("check_queue_order", events, [describe_fault("") | {"kind": "store_stall"}], [])
+
+
+def test_job_that_has_forked_survives_an_outage_of_etcd():
+    events = describe_job("job", status=1, error="see fork-job")
+    assert_boundary("check_job_survives", events, [describe_fault("submitter")], ETCD_OUTAGE)
+
+
+def test_failed_attempt_does_not_outlast_a_drain():
+    events = [*describe_fork(), describe_drain("a", (35, 60), idle_time=45)]
+    scans = ([describe_event("scan", 1, time)] for time in (44, 46))
+    assert_boundary("check_drained_hosts", events, *scans)
+
+
+def test_restart_after_a_slow_fork_reuses_pages_only_if_a_spare_was_sought():
+    member = describe_member(1, *map(describe_attempt, "ab"), reused_bytes=4096)
+    events = [SETTINGS, *describe_fork(member, uid=SINGLE_JOB_USER_IDS[0]), describe_outcome(0, 1)]
+    searches = ([{"kind": "spare_searches", "fork_ids": [name]}] for name in ("id", "other"))
+    assert_boundary("check_reuse_isolation", events, *searches)
