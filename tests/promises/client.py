@@ -70,6 +70,7 @@ class Client:
         self.workload = workload
         self.history_directory = history_directory
         self.environment = environment
+        self.maintained_hosts: set[str] = set()  # Those for whose drain an operator waits.
         self._jobs: dict[str, subprocess.Popen[bytes]] = {}
         self._lock = threading.Lock()
         history_directory.mkdir(parents=True, exist_ok=True)

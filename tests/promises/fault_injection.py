@@ -236,7 +236,9 @@ def _start_drain(client: Client, host: str) -> Event:
 
 def _complete_drain(client: Client, host: str) -> Event:
     event = _start_drain(client, host)
+    client.maintained_hosts.add(event["host"])
     result = client.run_command("drain", host, timeout_seconds=LIVENESS_SECONDS)
+    client.maintained_hosts.remove(event["host"])
     if result.returncode == 0:
         return event | {"idle_time": time.time()}
     client.record_event("recovery_failure", command=result.args, error=result.stderr)

@@ -45,6 +45,8 @@ def run_load(
     stop_event = threading.Event()
 
     def run_resident_jobs(name: str, parent_host: str | None, uid: int) -> None:
+        if parent_host in client.maintained_hosts:  # `drain` waits for every resident parent's job.
+            return
         command = (*RESIDENT_COMMAND, limits.format_task_seconds())
         with client.serve_parent(name, command, parent_host, uid) as is_serving:
 

@@ -11,6 +11,7 @@ from promises.test_excuses import (
     assert_boundary,
     describe_attempt,
     describe_call,
+    describe_completed_queue,
     describe_drain,
     describe_event,
     describe_fault,
@@ -153,3 +154,13 @@ def test_restart_after_a_slow_fork_reuses_pages_only_if_a_spare_was_sought():
     events = [SETTINGS, *describe_fork(member, uid=SINGLE_JOB_USER_IDS[0]), describe_outcome(0, 1)]
     searches = ([{"kind": "spare_searches", "fork_ids": [name]}] for name in ("id", "other"))
     assert_boundary("check_reuse_isolation", events, *searches)
+
+
+def test_final_state_of_a_fork_never_changes():
+    inspections = ([describe_inspection([], 55, state=state)] for state in ("running", "succeeded"))
+    assert_boundary("check_final_states", describe_fork(), *inspections)
+
+
+def test_tasks_decide_the_state_unless_the_fork_was_final_before():
+    queues = map(describe_completed_queue, (51, 49))
+    assert_boundary("check_commands", describe_fork(is_ordered=True), *queues)

@@ -52,6 +52,10 @@ def _has_restart_timed_out(fork: Fork, attempt: Attempt) -> bool:
 
 def check_final_states(fork: Fork) -> Iterator[object]:
     """A final state never changes, and no observer sees an attempt after the last one."""
+    for inspection in fork.find_events("inspect", status=0):
+        state = inspection["report"]["state"]
+        if fork.audit and state not in ("queued", "running", fork.audit["state"]):
+            yield inspection, fork.audit
     for observation in _get_observations(fork):
         if not (final := fork.final_attempts.get(observation["subject"])):
             continue
@@ -133,6 +137,12 @@ def check_kill(fork: Fork) -> Iterator[object]:
                 yield kill, commit
 
 
+def _is_final_before_queue(fork: Fork) -> bool:
+    """Whether every clone had ended before the parent asked for the last output."""
+    receipts = [event for event in fork.find_events("task_output") if "task_id" in event]
+    return bool(receipts) and all(a.end_time < receipts[-1]["call_time"] for a in fork.attempts)
+
+
 def check_commands(fork: Fork) -> Iterator[object]:
     """The fork's state and the exit status of `flockfork wait` follow from its clones or tasks."""
     if not fork.audit or fork.audit["state"] == "running":
@@ -143,7 +153,7 @@ def check_commands(fork: Fork) -> Iterator[object]:
         task_verdict = not fork.find_event("task_output", result=-errno.ECANCELED)
         last_call = (fork.find_events("task_output") or [is_closed])[-1]
         times = (last_call.get("call_time", last_call["time"]), last_call["time"])
-        if may_lose_outcome(fork.history, fork.parent_host, *times):
+        if _is_final_before_queue(fork) or may_lose_outcome(fork.history, fork.parent_host, *times):
             verdicts.add(task_verdict)
         elif fork.find_event("task_output", result=0):
             verdicts = {task_verdict}
