@@ -5,8 +5,7 @@ proposed change was tried. What remains of a bug is taken from its developer's n
 compared with 78147a4 in `docs/guarantees.md` and the header only. The renamed scripts of `tests/known_bugs`, the rewritten
 fault schedules and the bodies of most new tests were not reviewed.
 
-Since the audit, the first two excuses below are removed, and the fourth and seventh are narrowed.
-[strict-checker.md](strict-checker.md#after-the-audit) says what remains. The text below is unchanged.
+[strict-checker.md](strict-checker.md#state-of-each-entry) says what has changed since the audit, and what remains. The text below is unchanged.
 
 ## Excuses that no promise allows
 

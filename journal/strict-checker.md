@@ -3,95 +3,83 @@
 The promise checker reported no violation for 0.4.0, while testers (models) found many bugs. A review by a model
 listed where it excused more than a promise does (T4 to T17), and which tests had lost their workload (T21).
 
-## Removed excuses
+The rules were narrowed twice, the second time after an [independent audit](checker-audit.md).
 
-Each test is in `tests/promises/test_excuses.py`, and has a history that the rule accepts and one that it rejects. The
-rejected history of each row was also given to the previous rules, which accepted it. T9 and T10 were not compared in
-that way, because they are not rules over a history.
+## State of each entry
 
-| Label | The checker accepted | Now | Test |
+Each named test is in `tests/promises/test_excuses.py` or, if marked with †, in `test_excuse_scope.py`. It has a history that the rule accepts and one
+that it rejects. The rejected one was also given to the previous rules, which accepted it: those of 0.4.0, or for † those of 49fa2ed.
+"Closed" means that only the excuses of the next section remain.
+
+| Entry | State | What is now rejected | Tests |
 |---|---|---|---|
-| T4 | A fault up to the audit, long after the fork's end | It must begin before the attempt's `ended_at` | `test_attempt_fails_only_by_a_fault_that_concerns_it`, `test_listed_clone_is_absent_only_by_a_fault_that_concerns_it` |
-| T4 | A fault that had ended 10 s earlier | 3 s plus its duration, at most 10 s; 0 for a killed snapshot | The same |
-| T5 | A fault of one etcd member | Two members at once, or 3 s without a write | The same, `test_restart_is_omitted_only_without_pages`, `test_job_survives_restarts_and_faults_of_other_hosts` |
-| T5 | The loss of the parent's host despite a complete standby | Not if `inspect` showed the standby before the fault | The same, `test_job_with_a_complete_standby_survives_its_resident_parent` |
-| T5 | Any fault for a nested fork | The two parents' hosts | `test_nested_fork_is_not_excused_by_an_unrelated_host` |
-| T6 | Two restarts, 10 s of downtime, a restart within 2 s of the fork, any restart for `--parent` | None of these | `test_job_survives_restarts_and_faults_of_other_hosts` |
-| T6 | Any error with "is draining"; outside backlog episodes, any fault in the pool for a job | A job that has not forked, on that host, during that drain. Every job records its request | `test_drain_excuses_only_the_refusal_of_a_new_job_on_its_host` |
-| T7 | A refusal while the clone hosts had any fault | Removed earlier, in 6a5ccbe | `test_job_failure_needs_a_cause` |
-| T8 | Every failure of a fork with a kill or a late join | Only attempts that end after the kill, or 2 s after the last output | `test_queue_ends_its_clones_only_2_s_after_the_last_output` |
-| T9 | Leftover files after they were aged and the daemon restarted | The full check waits for the periodic audit | An option, `--accelerate-disk-audit` |
-| T9 | A quarantined replica by the daemon's own counters | It also needs a fault of one of the clone's hosts | `test_replica_stays_in_quarantine_only_after_a_fault` |
-| T10 | "threads remapped" beside an idle thread; 3 seeds | The same calls must then succeed without `MREMAP_DONTUNMAP`; 10 seeds, and 3 on the emulator | `test_mapping_calls_act_as_in_the_parent` |
-| T11 | Any `-EAGAIN`; `-ETIMEDOUT` after half of the timeout; a return 2 s late | A cause for the shortage; the whole timeout; 0.5 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room` |
-| T12 | Either verdict after any fault of the parent's host or an etcd member | Only if the daemon ended before it could reach etcd | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended` |
-| T13 | Failed attempts beyond a host's capacity or on a sibling's host | They count until their last event | `test_failed_attempt_occupies_its_host_until_its_last_event` |
-| T13 | Restarts, and clones of `map`, on a draining host | All attempts of all forks. No successful one may outlast `drain` | `test_draining_host_gets_no_restart_and_ends_idle` |
-| T14 | Overtaking by 2 s, with clone hosts, or after any earlier fault | 0.5 s; clone hosts are compared; only faults from the overtaking on | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use` |
-| T14 | A dismissal that spared only a failed clone | The spared attempt must not have ended | `test_dismissal_spares_a_clone_that_has_not_failed` |
-| T15 | Any errno after any fault; any error of an inherited file | The documented ones, for the hosts that the call needs; none | `test_fault_excuses_only_its_own_errors`, `test_no_fault_excuses_an_error_of_an_inherited_file` |
-| T15 | Every SIGKILL | A planned one, or a kill of the host or attempt | `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
-| T16 | Any host in `repeated_restore_hosts`; every restart | The history must show a cause for the second restore; a restart is checked if its host cannot have had pages | `test_repeated_restore_excuses_reuse_only_with_a_cause`, `test_restart_reuses_pages_only_on_a_host_that_had_them` |
+| T4 | Closed | A fault after the failure. A fault that had ended before the attempt or call, unless it can have ended the snapshot, the queue or member 0. An omitted restart after a fault that is shorter than `source_timeout_seconds`, or one of etcd | `test_attempt_fails_only_by_a_fault_that_concerns_it`, `test_listed_clone_is_absent_only_by_a_fault_that_concerns_it`, `test_ended_pause_excuses_no_later_attempt`†, `test_ended_pause_excuses_no_later_call`†, `test_short_pause_of_the_parent_breaks_no_barrier`†, `test_restart_is_omitted_only_after_the_source_timeout`†, `test_restart_without_a_host_fails_only_at_the_restart_timeout`† |
+| T5 | Closed | A fault of one etcd member, for a failure or for the queue's order. The loss of the parent's host despite a complete standby. An unrelated host for a nested fork | The first two above, `test_restart_is_omitted_only_without_pages`, `test_job_with_a_complete_standby_survives_its_resident_parent`, `test_nested_fork_is_not_excused_by_an_unrelated_host`, `test_fault_of_one_etcd_member_excuses_no_overtaking`† |
+| T6 | Closed | Any number of restarts of the daemon, or an outage of etcd, for a job that has forked. "Is draining", except for a new job on that host during that drain | `test_job_survives_restarts_and_faults_of_other_hosts`, `test_drain_excuses_only_the_refusal_of_a_new_job_on_its_host`, `test_job_that_has_forked_survives_an_outage_of_etcd`† |
+| T7 | Closed | A refusal while the clone hosts had a fault (6a5ccbe) | `test_job_failure_needs_a_cause` in `test_queue_rules.py` |
+| T8 | Closed | A failure before the kill, or within 2 s of a standalone queue's last output or of the dismissal from it | `test_queue_ends_its_clones_only_2_s_after_the_last_output`, `test_dismissed_clone_gets_2_s_to_exit` |
+| T9 | Closed in the full check, open in the suite | Files that the periodic audit leaves. The suite still ages files and restarts the daemon, because the audit takes up to 7 minutes. A quarantined replica without a fault of one of the clone's hosts | `test_replica_stays_in_quarantine_only_after_a_fault` |
+| T10 | Closed | "threads remapped" beside an idle thread, unless the same calls succeed without `MREMAP_DONTUNMAP`. It runs 10 seeds | `test_mapping_calls_act_as_in_the_parent` in `test_random_mappings.py`, which is no rule over a history |
+| T11 | Closed in the full check. The suite keeps 0.4.0's tolerance of 2 s | `-EAGAIN` before the timeout while `min_clone_count` hosts are usable, or at it after a mere collision. `-ETIMEDOUT` before the timeout. `-ECONNREFUSED` with a running daemon. A return over 0.5 s late, whatever the load. Nine in ten forks of the basic workload have the default timeout of 5 s; the guests of other tests keep 60 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room`, `test_fork_fails_early_only_if_too_few_hosts_are_usable`†, `test_eagain_needs_enough_simultaneous_forks_to_fill_a_host`†, `test_connection_is_refused_only_without_a_daemon`†, `test_fork_is_late_only_by_a_fault_at_its_deadline`† |
+| T12 | Open for one case, the first of the last table | Either verdict, unless the daemon ended before it could reach etcd. A final state of a fork that changes | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended`, `test_final_state_of_a_fork_never_changes`† |
+| T13 | Closed | Failed attempts beyond a host's capacity or on a sibling's host. Any new attempt on a draining host. Any attempt, also a failed one, that outlasts `drain` | `test_failed_attempt_occupies_its_host_until_its_last_event`, `test_draining_host_gets_no_restart_and_ends_idle`, `test_failed_attempt_does_not_outlast_a_drain`† |
+| T14 | Closed | Overtaking by over 0.5 s, with clone hosts, after an earlier fault, or during one of an etcd member. A dismissal that spares only a failed clone. Claims that end with the daemon of a running parent | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use`, `test_fault_of_one_etcd_member_excuses_no_overtaking`†, `test_dismissal_spares_a_clone_that_has_not_failed`, `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
+| T15 | Closed | An undocumented error. A timeout of a commit, read or send after the fault of one other host. `-ENOSPC` without a full disk during the call. A join, kill or read that fails by a restart of the daemon. Any error of an inherited file. An unplanned SIGKILL | `test_fault_excuses_only_its_own_errors`, `test_fault_of_one_other_host_excuses_no_timeout`†, `test_enospc_needs_a_full_disk`, `test_enospc_needs_a_full_disk_during_the_call`†, `test_join_survives_a_restart_of_the_daemon`†, `test_no_fault_excuses_an_error_of_an_inherited_file`, `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
+| T16 | Closed for forks without a fault, drain or full host. Otherwise limited by the record: see the last table | A host in `repeated_restore_hosts` without a cause. Reuse by a restart on a new host, however slow `ff_fork` was and however many restarts there are, unless the daemon logged a search for spares | `test_repeated_restore_excuses_reuse_only_with_a_cause`, `test_restart_reuses_pages_only_on_a_host_that_had_them`, `test_restart_after_a_slow_fork_reuses_pages_only_if_a_spare_was_sought`† |
+| T17 | Closed as the issue asks: CI runs a short episode of every profile. They stay small: 4 to 15 s, one seed, 6 hosts, 24 MiB | | `test_profiles.py`, `test_random_faults.py` |
+| T21 | Closed, with one weaker assertion | See [below](#changed-workloads-t21) | Named there |
+
+`test_restart_is_omitted_only_without_pages` lost its case "etcd minority": both of its histories are now rejected, and the † test has the outage.
 
 ## Remaining excuses
 
-| Excuse | The promise that allows it |
-|---|---|
-| An attempt fails after a fault of its host, the parent's host or etcd | guarantees.md, "An attempt fails only by...". A standby does not cover a slow or lossy link, since the host is not lost |
-| A standby does not save the clones of a standalone queue | tasks.md: "They fail if its host is lost" |
-| A dismissed clone of a standalone queue is ended after 2 s. This one is new: the excuse of T8 had covered it | tasks.md: it "has 2 s to exit". `test_dismissed_clone_gets_2_s_to_exit` |
-| An attempt's `mremap` fails it at the instant of a collapse. This one is new too: it occurred once in about 400 episodes, and without a fault | paging.md, "Address-space changes". `test_race_with_a_collapse_excuses_only_an_attempt_that_moved_memory` |
-| An elastic fork's restart waits until the queue ends; its lost hosts, task crashes and orderly restarts cost no attempt | tasks.md, "Elastic forks" and "Failures"; guarantees.md |
-| A job fails after any fault of its own host other than a restart of the daemon | guarantees.md: "or by a fault of etcd, its own host or its parent's" |
-| `imap`, and a job that has not forked, fail with their daemon | guarantees.md: "A job that has forked survives..., except for `imap`" |
-| A new fork on a draining host is refused | commands.md, `drain` |
-| `ff_fork` times out or lacks hosts during a fault of any host | guarantees.md promises success only if a needed host recovers in time |
-| `ff_fork` is late while its daemon or etcd does not answer | api.md, `ETIMEDOUT`; guarantees.md: "unless a fault leaves the outcome of the commit unknown" |
-| A message takes over 1.5 s during an election or the fault of one etcd member | guarantees.md: faults "cost time". No error is excused |
-| A later job starts first while another host has a fault | queue.md: after a failed start, a fork "waits again" |
-| A move fails beside an idle thread after `MREMAP_DONTUNMAP`; the fork depth is limited with `MADV_WIPEONFORK` | paging.md, "Address-space changes". Of 40 seeds, 3 or 4 fail with that flag, and none of 80 without it |
+The labels are those of the list of 0.4.0's promises that a model compiled for the testers.
 
-No promise allows the following. They are limits of what the record shows.
+| Excuse | Code in `rules/` | Promise |
+|---|---|---|
+| An attempt fails or never runs by a fault, during it, of its host, the parent's host or etcd | `has_external_cause` | FORK-11, FORK-2 |
+| It fails, and is not restarted, after the end of the parent's daemon or snapshot. A complete standby without a fault of its own prevents that, except for a slow or lossy link, since the host is then not lost | `_may_lose_source`, `is_masked_by_standby` | MEM-8, MEM-9, EX-11, FORK-8 ("given pages") |
+| The same for a standalone queue or a nested fork whose parent is lost: by that end, by 5 s of faults of its host, or as a failed attempt | `may_lose_parent` | TASK-10, FORK-11, EX-11 |
+| No restart after the source was unreachable for `source_timeout_seconds`, of which one lease is for reconnecting | `may_lack_pages_for_restart` | MEM-8 |
+| A restart fails after `restart_timeout_seconds` without room | `_has_restart_timed_out` | FORK-21 |
+| An attempt ends by a kill, 2 s after its standalone queue's last output, or as a waiting restart with its queue | `may_be_killed`, `_has_waited_until_queue_end` | FORK-11, TASK-10 |
+| Task crashes, orderly restarts and an elastic fork's lost hosts cost no attempt | `get_attempt_limit` | FORK-8, TASK-4, TASK-11, C-8 |
+| An attempt's `mremap` fails it at the instant of a collapse, or beside an idle thread after `MREMAP_DONTUNMAP`. The fork depth is limited with `MADV_WIPEONFORK` | `_has_raced_with_collapse`; `test_random_mappings.py` | EX-14, C-9 |
+| `ff_fork` fails, also early, by a fault of its own host or etcd | `_is_fork_error_permitted` | FORK-16, FORK-20, QUEUE-5 |
+| It gives `-EAGAIN` early if too few hosts can have been up and not draining, or if its own is draining | `may_lack_usable_hosts`, `is_refused_by_drain` | QUEUE-1, OPS-7 |
+| It fails at its timeout during a fault or drain of any host, or in a full pool; with `-ETIMEDOUT` also if the timeout is below 5 s | `_is_fork_error_permitted` | FORK-6, C-7. B-6 promises 5 s, and not under faults |
+| It is late while its daemon or etcd does not answer, which includes an election | `check_fork_outcome` | FORK-6, C-6 |
+| Another call gives a documented error during a fault of its host or etcd, or in an attempt that is being ended | `_is_error_excused` | FORK-16, FORK-17, RES-4, EX-10 |
+| Messages, barriers and task calls fail once the parent is lost | `may_fail_parent_call` | C-11, C-12, MSG-7, TASK-7 |
+| A send times out by a fault of its destination; a commit or read by faults of two hosts; `-ENOSPC` by a full disk; a task call gives `-EHOSTDOWN` once every clone is final | `_has_remote_cause` | MSG-1, EX-8, EX-10, RES-7, TASK-8, TASK-7 |
+| A message is lost or takes over 1.5 s after a fault of the fork's hosts, or during a delay of etcd | `check_message_delivery` | MSG-1, EX-19 |
+| Claims end early with a kill of the parent's host, or by a dismissal | `check_end_of_claims` | TASK-5 |
+| A job fails by a fault of its own or its resident parent's host. Once it has forked, a restart of the daemon needs a second such fault or one of etcd, except for `imap` | `_may_fail_job` | QUEUE-1 ("other hosts"), MAP-8, MAP-31, PY-4, EX-11 |
+| A later job starts first while a host of either job has a fault or drain, or etcd completes no write. A fork is admitted late during a fault of its host | `_may_be_overtaken`, `check_queue_timeout` | QUEUE-1: such faults "delay a job"; QUEUE-5, FORK-20 |
+| A fork keeps the state that it had before its queue completed. This one is new, with f332bd4 (`test_tasks_decide_the_state_unless_the_fork_was_final_before`) | `_is_final_before_queue` | FORK-9, which conflicts with OPS-3 there |
+| A replica stays in quarantine after a fault of its clone's host | `resources.py` | RES-10 |
 
-| Limit | Reason |
+No promise of that list grants the following. They remain for the stated reasons.
+
+| Excuse | Reason |
 |---|---|
-| A successful job may be listed as failed if its daemon ends before it reaches etcd | Jobs finish without a quorum, so the outcome is then only in that daemon's memory. Waiting for etcd would break that promise instead |
-| 3 s without a write count as a fault of etcd, even with two healthy members | The probe talks to etcd alone, so it measures the machine's disk and CPUs, and not a daemon |
-| A standby that completes within 0.3 s of the fault is not known | The checker inspects the host's forks that long before the fault |
+| A successful job is listed as failed if its daemon ends before it reaches etcd (T12) | OPS-3 and MAP-8 cannot both hold: a job finishes without a quorum, so its outcome is then only in that daemon's memory. It is under "Limits" in guarantees.md |
+| A dismissed clone of a standalone queue is ended after 2 s | FORK-11 names only "its task queue's end". tasks.md says that it "has 2 s to exit" |
+| 3 s without a write count as a fault of etcd, even with two healthy members (OPS-14) | The probe talks to etcd alone, so it measures etcd and the machine, and not a daemon |
+| A standby that completes within 0.3 s of the fault does not count (MEM-9) | The checker inspects the host's forks that long before the fault |
 | A job that names no fork and wrote nothing counts as forked only `--slack-seconds` after its record's creation, and a piped one not at all | The record precedes the return of `ff_fork`, and a piped job has no label |
-| A host counts as possibly full if `max_clone_count` other forks ran, or one where memory is limited or the timeout is below 5 s | No record shows reservations, or that a host declined colliding forks |
-| Most restarts may reuse pages | No record names spares or former standbys |
-| The test suite has a tolerance of 2 s, and accelerates the disk audit | Other tests load the machine, and the audit can take 7 minutes |
-| An episode whose load average exceeds the number of CPUs has that tolerance too | At a load average of 130 to 200 on 32 cores, three calls of `ff_fork` with short timeouts were 0.5 to 1.14 s late. The bound of 0.5 s has not been run on an idle machine |
-| `--external-faults` excuses every error | Faults on separate machines can be recorded instead; docs/guarantees.md has the format |
+| A host counts as possibly full beside `max_clone_count` other forks, or beside one where memory is limited. For `-ETIMEDOUT` they need not be simultaneous | No record shows reservations |
+| A restart may reuse pages after a fault, a drain or a possibly full host, after 3 s without a host, or if its user has another fork (T16) | No record names former standbys, or the hosts of a restore that timed out |
+| The suite has a tolerance of 2 s, and accelerates the disk audit (T9, T11) | Other tests load the machine, and CI has no 7 minutes for an episode |
+| `--external-faults` excuses every error (T17) | Faults on separate machines can be recorded instead; guarantees.md has the format |
 
-## After the audit
-
-An [independent audit](checker-audit.md) found that only T6, T7 and T10 are closed completely, and seven excuses that no promise allows.
-The changes below were replayed on about 750 recorded episodes, and rejected none that had passed.
-
-| Excuse | State |
-|---|---|
-| Claims that end after any fault of the parent's host | Removed: it needs a kill of that host. `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
-| The end of any dismissed clone | Removed: it needs a standalone queue |
-| `-ENOSPC` and `-ETIMEDOUT` after any fault | `-ENOSPC` needs a full disk (`test_enospc_needs_a_full_disk`). A fault of any host during a commit, send or read still excuses `-ETIMEDOUT` |
-| Overtaking in the queue | A drain counts only for a host that the older job can use. The fault of one etcd member still excuses it |
-| An omitted restart after any earlier fault of etcd, or of a parent's host without a complete standby, even a short one | Remains. Such a fault also excuses the fork's later failed attempts and calls |
-| `-EAGAIN` before the timeout during a fault or drain of any host | Remains |
-| `-EAGAIN` at a timeout below 5 s beside another fork | Remains |
-
-These remain too:
-
-- A failed attempt may outlast `drain`, because its recorded end can be late (T13).
-- Restarts may reuse pages if `ff_fork` took over 50 ms, which exempts most (T16).
-- The guests of other tests still fork with a timeout of 60 s (T11).
-- The suite's episodes last 4 to 15 s, with one seed, 6 hosts and at most 24 MiB (T17).
-
-These are loosenings:
+These were loosened:
 
 - `check_clone_list` accepts an empty list from an `inspect` that began before any member started. Only the new inspections before a fault can be that early.
 - f373b1d suppresses calls from `libabsl_strerror.so` under ThreadSanitizer, and makes `TimedStream` keep its stub to avoid a report about gRPC's channel.
   Both reports came from synchronization in uninstrumented libraries.
+- The load starts no new resident parent on a host while `drain` is awaited there. In one episode of `backlog-drains`, successive ones kept the host
+  serving forks for the whole 100 s, so OPS-7 forbade the return that the harness demanded. Those that already run still take jobs.
 - An episode of the suite is an expected failure if it shows only [one open leak](bugs/abandoned_nested_capture_leaks_its_clone.md).
 
 ## New faults
@@ -117,7 +105,7 @@ parents run as three users in every profile. The schedules of the earlier profil
 | dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
 | 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
 
-## Results
+## Results of the first narrowing
 
 **The full check of docs/guarantees.md was not completed**, in either form. It needs several hours, and the machine's 32 cores were shared, at a
 load average of 100 to 600. Instead, 59 single episodes ran while the system and the rules changed, as
@@ -139,7 +127,7 @@ Seed `b` had `--hosts 7 --jobs 5 --image-mib 24`. Seed `f` had 6 hosts for 12 s,
 | `c1`: `backlog-partial` on both, relay `backlog-mixed` | [`-EINVAL` for an aborted fork](bugs/aborted_queued_fork_gives_einval.md). Fixed |
 | `c1` relay `rapid` | [`-EACCES` from a starting daemon](bugs/starting_daemon_denies_access.md). Fixed |
 | `c1` relay `resident-partial`, `d1` multicast `backlog-mixed`, `d2` multicast `backlog-compound` | [A job failed around its first fork](bugs/job_fails_around_its_first_fork.md). Fixed |
-| `c1` relay `drains`, `d1` multicast `compound` and `faultless` | `ff_fork` was over 0.5 s late on the overloaded machine. The tolerance is now 2 s there |
+| `c1` relay `drains`, `d1` multicast `compound` and `faultless` | `ff_fork` was over 0.5 s late on the overloaded machine. The tolerance was raised to 2 s for such episodes, which the second narrowing undid |
 | `b` relay `backlog-compound` | The rule lacked the dismissal's 2 s |
 
 Two further episodes of 90 s had only stalls of the leader's disk. One showed that the rule did not recognize a second wording of the queue timeout.
