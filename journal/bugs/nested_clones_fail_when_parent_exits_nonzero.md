@@ -18,5 +18,4 @@ failure, which delays the restart by that transfer.
 fail there.
 `test_nested_clone_outlives_the_outer_fork` failed without that fetch.
 
-**Remaining.** The fetch covers only memory. Served files that the host has not cached are still lost with the outer fork:
-`nested_clone_loses_file_of_outer_fork`. No fix was attempted.
+For served files, see `nested_clone_loses_file_of_outer_fork.md`.

@@ -42,6 +42,7 @@ struct CloneProcess::State {
   std::unique_ptr<CloneNamespace> clone_namespace;
   UniqueFd guest_pidfd;
   std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
+  std::vector<int> served_file_indexes;
   ReopenedFiles reopened_files;
   UniqueFd connection;
   UniqueFd release_event;
@@ -76,6 +77,7 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
                                                      Restorer& restorer, FdTable& fd_table) {
   const auto open_served_file = [&](int file_index) -> absl::StatusOr<UniqueFd> {
     FF_RETURN_IF_ERROR(MountServedFiles(request));
+    served_file_indexes.push_back(file_index);
     return served_files->OpenFile(file_index);
   };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
@@ -194,6 +196,10 @@ absl::Status CloneProcess::Release(std::span<const std::byte> reply, int attache
 
 absl::Status CloneProcess::CheckReopenedFiles() const {
   return state_->reopened_files.CheckUnchanged();
+}
+
+const std::vector<int>& CloneProcess::GetServedFileIndexes() const {
+  return state_->served_file_indexes;
 }
 
 pid_t CloneProcess::GetPid() const { return state_->pid; }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/clone_userfaultfds.h"
 #include "base/image_mapping.h"
@@ -62,6 +63,8 @@ class CloneProcess {
 
   // See ReopenedFiles::CheckUnchanged. Requires that Restore has succeeded.
   absl::Status CheckReopenedFiles() const;
+  // Returns indexes into Descriptor.open_files. Requires that Restore has succeeded.
+  const std::vector<int>& GetServedFileIndexes() const;
 
   // The guest's ID in the daemon's PID namespace, or 0 before Restore has created it.
   pid_t GetPid() const;

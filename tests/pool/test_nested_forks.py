@@ -1,5 +1,6 @@
 """Forks whose parent is a clone."""
 
+import os
 import sys
 
 import pytest
@@ -41,6 +42,39 @@ elif not os.path.exists("fork_id"):
 def test_nested_clone_outlives_the_outer_fork(create_pool, tmp_path):
     pool = create_pool(4, settings=SETTINGS | {"standby": False})
     parent = pool.run_command("run", "--", sys.executable, "-c", RESTARTED_PARENT, cwd=tmp_path)
+    pool.run_command("wait", parent.stdout.strip())
+    wait_until(lambda: not list_snapshots(pool))
+    (tmp_path / "start").touch()
+    pool.run_command("wait", (tmp_path / "fork_id").read_text())
+
+
+# The same for a file that the outer fork serves, and that exceeds the host's cache.
+FILE_PARENT = """
+import hashlib, os, pathlib, time, flockfork
+digest = hashlib.sha256(pathlib.Path("input").read_bytes()).digest()
+file = open("input", "rb", buffering=0)
+os.unlink("input")
+time.sleep(1)  # A fork copies a file that has only just changed.
+outer = flockfork.fork(1, timeout=60)
+if not outer.is_clone:
+    print(outer.fork_id)
+elif not os.path.exists("fork_id"):
+    nested = flockfork.fork(1, timeout=60, max_attempts=1)
+    if not nested.is_clone:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        pathlib.Path("fork_id").write_text(nested.fork_id)
+        os._exit(1)
+    while not os.path.exists("start"):
+        time.sleep(0.05)
+    os._exit(hashlib.sha256(file.read()).digest() != digest)
+"""
+
+
+def test_nested_clone_reads_a_file_of_the_ended_outer_fork(create_pool, tmp_path):
+    settings = {"standby": False, "cache.limit_mib": 8, "trust_file_timestamps": True}
+    pool = create_pool(4, settings=SETTINGS | settings)
+    (tmp_path / "input").write_bytes(os.urandom((64 << 20) + 1))
+    parent = pool.run_command("run", "--", sys.executable, "-c", FILE_PARENT, cwd=tmp_path)
     pool.run_command("wait", parent.stdout.strip())
     wait_until(lambda: not list_snapshots(pool))
     (tmp_path / "start").touch()

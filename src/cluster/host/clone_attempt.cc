@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
+#include "cluster/host/image_fetch.h"
 #include "cluster/host/standby_probe.h"
 #include "cluster/resources/host_cgroups.h"
 #include "metrics/metrics.h"
@@ -166,23 +167,21 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
   }
   // Once another attempt has replaced this one, the fork can end and its memory servers leave,
   // while the snapshot of a nested fork still faults on its pages.
-  if (!outcome.failure_reason.empty()) FetchMemory();
+  if (!outcome.failure_reason.empty()) {
+    const auto is_needed = [this] {
+      const absl::MutexLock lock(&mutex_);
+      return IsNamespaceHeld();
+    };
+    const absl::Status status =
+        FetchImage(*image_, process_->GetServedFileIndexes(), context_.data_directory, is_needed);
+    if (!status.ok() && is_needed()) {
+      spdlog::warn("fork_id={} cannot keep the image for a nested fork: {}", fork_id_,
+                   status.ToString());
+    }
+  }
   RecordOutcome(outcome, /*has_exited=*/false);
   const absl::MutexLock lock(&mutex_);
   while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
-}
-
-void CloneAttempt::FetchMemory() {
-  constexpr uint64_t kBatchPageCount = 2048;
-  std::vector<std::byte> buffer;
-  for (const proto::MemoryExtent& extent : GetDescriptor().layout().memory_extents()) {
-    for (uint64_t offset = 0; offset < extent.page_count(); offset += kBatchPageCount) {
-      buffer.resize(std::min(kBatchPageCount, extent.page_count() - offset) * kPageSize);
-      if (!image_->generation->ReadPages(extent.first_page() + offset, buffer).ok()) return;
-      const absl::MutexLock lock(&mutex_);
-      if (!IsNamespaceHeld()) return;
-    }
-  }
 }
 
 ProcessUsage CloneAttempt::MeasureProcesses() {

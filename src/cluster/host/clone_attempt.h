@@ -86,8 +86,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
     return hold_count_ > 0 && (!kill_outcome_ || spares_snapshots_);
   }
   void WaitForNamespaceHolds(const AttemptOutcome& outcome);
-  // Fetches all memory of the image, unless the holds end or the source is lost first.
-  void FetchMemory();
   absl::StatusOr<size_t> ReadStandardOutput(std::span<std::byte> buffer);
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);
 

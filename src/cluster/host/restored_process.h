@@ -76,6 +76,7 @@ class RestoredProcess {
   // Returns an inode number, which the kernel does not reuse while this object exists.
   ino_t GetPidNamespace() const { return pid_namespace_inode_; }
   CloneMemory& GetMemory() const { return *memory_; }
+  const std::vector<int>& GetServedFileIndexes() const { return process_->GetServedFileIndexes(); }
   // Whether the restore has added the seccomp filter that a mapping of the image file needs.
   bool HasCollapseFilter() const { return has_collapse_filter_; }
 

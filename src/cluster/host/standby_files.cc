@@ -98,6 +98,33 @@ std::vector<PageRange> ReopenServedFiles(const ForkImage& image) {
 
 }  // namespace
 
+absl::StatusOr<UniqueFd> CreatePageFile(const DataDirectory& data_directory,
+                                        std::span<const PageRange> ranges) {
+  uint64_t size_bytes = 0;
+  for (const PageRange range : ranges) size_bytes += range.page_count * kPageSize;
+  const uint64_t max_bytes = data_directory.GetAvailableBytes() / kDiskShareDivisor;
+  if (size_bytes > max_bytes) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("the parent's open files need %d bytes in data_directory, and may take %d",
+                        size_bytes, max_bytes));
+  }
+  FF_ASSIGN_OR_RETURN(const TemporaryFile file, data_directory.CreateFile());
+  FF_RETURN_IF_ERROR(data_directory.WriteWithinLimit(size_bytes, [&] {
+    for (const PageRange range : ranges) {
+      if (fallocate(file.GetFd(), 0, static_cast<off_t>(range.first_page * kPageSize),
+                    static_cast<off_t>(range.page_count * kPageSize)) != 0 &&
+          errno != EOPNOTSUPP) {
+        return MakeErrnoError("fallocate of %s failed", file.GetPath().string());
+      }
+    }
+    return absl::OkStatus();
+  }));
+  // This descriptor outlasts the file's name.
+  UniqueFd copy(fcntl(file.GetFd(), F_DUPFD_CLOEXEC, 0));
+  if (!copy.IsValid()) return MakeErrnoError("cannot duplicate fd=%d", file.GetFd());
+  return copy;
+}
+
 bool StandbyFiles::PrepareFiles(const std::shared_ptr<const ForkImage>& image,
                                 const std::string& fork_id) {
   if (image_.lock() != image) {
@@ -113,28 +140,7 @@ bool StandbyFiles::PrepareFiles(const std::shared_ptr<const ForkImage>& image,
 }
 
 absl::Status StandbyFiles::StartCopy(Generation& generation) {
-  uint64_t size_bytes = 0;
-  for (const PageRange range : remaining_ranges_) size_bytes += range.page_count * kPageSize;
-  const uint64_t max_bytes = data_directory_.GetAvailableBytes() / kDiskShareDivisor;
-  if (size_bytes > max_bytes) {
-    return absl::ResourceExhaustedError(
-        absl::StrFormat("the parent's open files need %d bytes in data_directory, and may take %d",
-                        size_bytes, max_bytes));
-  }
-  FF_ASSIGN_OR_RETURN(const TemporaryFile file, data_directory_.CreateFile());
-  FF_RETURN_IF_ERROR(data_directory_.WriteWithinLimit(size_bytes, [&] {
-    for (const PageRange range : remaining_ranges_) {
-      if (fallocate(file.GetFd(), 0, static_cast<off_t>(range.first_page * kPageSize),
-                    static_cast<off_t>(range.page_count * kPageSize)) != 0 &&
-          errno != EOPNOTSUPP) {
-        return MakeErrnoError("fallocate of %s failed", file.GetPath().string());
-      }
-    }
-    return absl::OkStatus();
-  }));
-  // This descriptor outlasts the file's name.
-  UniqueFd copy(fcntl(file.GetFd(), F_DUPFD_CLOEXEC, 0));
-  if (!copy.IsValid()) return MakeErrnoError("cannot duplicate fd=%d", file.GetFd());
+  FF_ASSIGN_OR_RETURN(UniqueFd copy, CreatePageFile(data_directory_, remaining_ranges_));
   generation.CopyPagesToFile(std::exchange(remaining_ranges_, {}), std::move(copy));
   return absl::OkStatus();
 }

@@ -9,6 +9,11 @@ namespace flockfork {
 
 class DataDirectory;
 
+// Returns an unnamed file with disk space for each page of `ranges` at its offset in the image, or
+// ResourceExhausted if that would leave too little for results.
+absl::StatusOr<UniqueFd> CreatePageFile(const DataDirectory& data_directory,
+                                        std::span<const PageRange> ranges);
+
 // Gives a standby the pages of served files that it does not hold in memory. It reopens each file
 // that this host shares with the parent's, and copies the others to the data directory.
 class StandbyFiles {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -11,7 +12,7 @@ namespace flockfork {
 
 void StoredFilePages::AddReopenedPages(PageRange range, std::shared_ptr<PageSource> source) {
   const absl::MutexLock lock(&mutex_);
-  sources_by_end_[range.GetEnd()] = {range, std::move(source)};
+  sources_.push_front({range, std::move(source)});
   stored_pages_.Insert(range);
 }
 
@@ -20,7 +21,7 @@ void StoredFilePages::StartCopy(std::span<const PageRange> ranges, UniqueFd file
   FF_CHECK(!copy_file_.IsValid());
   copy_file_ = std::move(file);
   for (const PageRange range : ranges) {
-    sources_by_end_[range.GetEnd()] = {range, nullptr};
+    sources_.push_back({range, nullptr});
     pending_pages_.Insert(range);
   }
 }
@@ -43,7 +44,7 @@ void StoredFilePages::VisitPages(PageRange range,
   VisitMemberRuns(range, stored_pages_, [&](PageRange run) {
     for (PageIndex page = run.first_page; page < run.GetEnd();) {
       const Source source = FindSource(page);
-      const PageRange part = IntersectRanges(run, source.range);
+      const PageRange part = IntersectRanges({page, run.GetEnd() - page}, source.range);
       std::vector<std::byte> bytes(part.page_count * kPageSize);
       const bool is_read =
           source.reopened_file != nullptr
@@ -62,7 +63,9 @@ int StoredFilePages::GetCopyFd() const {
 
 StoredFilePages::Source StoredFilePages::FindSource(PageIndex page) const {
   const absl::MutexLock lock(&mutex_);
-  return sources_by_end_.upper_bound(page)->second;
+  return *std::ranges::find_if(sources_, [page](const Source& source) {
+    return source.range.first_page <= page && page < source.range.GetEnd();
+  });
 }
 
 }  // namespace flockfork

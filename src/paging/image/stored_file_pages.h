@@ -4,7 +4,7 @@
 #include <absl/synchronization/mutex.h>
 
 #include <atomic>
-#include <map>
+#include <deque>
 #include <memory>
 #include <span>
 
@@ -49,7 +49,8 @@ class StoredFilePages {
   PageSet stored_pages_;
   std::atomic<bool> has_write_failed_ = false;
   mutable absl::Mutex mutex_;
-  std::map<PageIndex, Source> sources_by_end_ ABSL_GUARDED_BY(mutex_);
+  // They can overlap. The ranges of the copy come last, because they can be incomplete.
+  std::deque<Source> sources_ ABSL_GUARDED_BY(mutex_);
   UniqueFd copy_file_ ABSL_GUARDED_BY(mutex_);
 };
 
