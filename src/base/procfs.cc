@@ -105,7 +105,9 @@ absl::StatusOr<std::vector<ino_t>> ListPidNamespaces(pid_t pid) {
        fd.Reset(ioctl(fd.Get(), NS_GET_PARENT))) {
     inodes.push_back(attributes.st_ino);
   }
-  if (inodes.empty()) return MakeErrnoError("opening %s failed", path);
+  // The loop always ends with an error, and these would leave the list incomplete.
+  if (inodes.empty() || errno == EMFILE || errno == ENFILE || errno == ENOMEM)
+    return MakeErrnoError("opening %s failed", path);
   return inodes;
 }
 

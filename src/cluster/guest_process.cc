@@ -45,6 +45,10 @@ absl::Status MakeExitedError(pid_t pid) {
       EPERM, absl::StrFormat("process %d, which opened the connection, has exited", pid));
 }
 
+absl::Status MakeDescriptorLimitError() {
+  return MakeGuestError(EMFILE, "flockforkd is at its limit of descriptors");
+}
+
 bool HasTwoFreeDescriptors(int open_fd) {
   const UniqueFd first(fcntl(open_fd, F_DUPFD_CLOEXEC, 0));
   return UniqueFd(fcntl(open_fd, F_DUPFD_CLOEXEC, 0)).IsValid();
@@ -62,7 +66,7 @@ absl::StatusOr<UniqueFd> OpenPeerPidfd(int socket_fd, const PeerIdentity& peer) 
     if (errno != EMFILE || Clock::now() >= deadline) break;
   }
   if (errno == ESRCH || errno == EINVAL) return MakeExitedError(peer.pid);
-  if (errno == EMFILE) return MakeGuestError(EMFILE, "flockforkd is at its limit of descriptors");
+  if (errno == EMFILE) return MakeDescriptorLimitError();
   if (errno != ENOPROTOOPT) return MakeErrnoError("getsockopt(SO_PEERPIDFD) failed");
 
   // The PID may have been reused while the connection waited for accept(2). This excludes
@@ -135,14 +139,22 @@ absl::StatusOr<TimePoint> FlushAcceptQueue(const std::string& socket_path, TimeP
   return absl::DeadlineExceededError(socket_path + " accepts no connection");
 }
 
+absl::StatusOr<GuestProcess> GuestProcess::Create(const PeerIdentity& peer, UniqueFd pidfd) {
+  auto namespaces = ListPidNamespaces(peer.pid);
+  if (absl::IsResourceExhausted(namespaces.status())) return MakeDescriptorLimitError();
+  GuestProcess process(peer, std::move(pidfd));
+  if (namespaces.ok()) process.pid_namespaces_ = *std::move(namespaces);
+  return process;
+}
+
 absl::StatusOr<GuestProcess> GuestProcess::OpenPeer(int socket_fd, const PeerIdentity& peer) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPeerPidfd(socket_fd, peer));
-  return GuestProcess(peer, std::move(pidfd));
+  return Create(peer, std::move(pidfd));
 }
 
 absl::StatusOr<GuestProcess> GuestProcess::OpenByPid(const PeerIdentity& identity) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(identity.pid));
-  return GuestProcess(identity, std::move(pidfd));
+  return Create(identity, std::move(pidfd));
 }
 
 absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoint deadline) const {
@@ -153,7 +165,7 @@ absl::StatusOr<GuestProcess> GuestProcess::IdentifyChild(int socket_fd, TimePoin
     return MakeGuestError(
         EPERM, absl::StrFormat("process %d is not a child of process %d", child_pid, pid));
   }
-  return GuestProcess({child_pid, uid, gid}, std::move(child_pidfd));
+  return Create({child_pid, uid, gid}, std::move(child_pidfd));
 }
 
 absl::Status GuestProcess::CheckIsRunning() const {
@@ -165,8 +177,7 @@ bool GuestProcess::IsSameProcess(const GuestProcess& other) const {
 }
 
 std::vector<ino_t> GuestProcess::ListNamespaces() const {
-  auto namespaces = ListPidNamespaces(pid);
-  return namespaces.ok() && CheckIsRunning().ok() ? *std::move(namespaces) : std::vector<ino_t>();
+  return CheckIsRunning().ok() ? pid_namespaces_ : std::vector<ino_t>();
 }
 
 absl::StatusOr<GuestSummary> ReadGuestSummary(pid_t pid) {

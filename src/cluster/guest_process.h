@@ -69,7 +69,11 @@ class GuestProcess : public PeerIdentity {
   GuestProcess(const PeerIdentity& peer, UniqueFd pidfd)
       : PeerIdentity(peer), pidfd_(std::make_shared<UniqueFd>(std::move(pidfd))) {}
 
+  static absl::StatusOr<GuestProcess> Create(const PeerIdentity& peer, UniqueFd pidfd);
+
   std::shared_ptr<const UniqueFd> pidfd_;
+  // Read at the start, so that a later lack of descriptors cannot hide the enclosing clone.
+  std::vector<ino_t> pid_namespaces_;
 };
 
 }  // namespace flockfork

@@ -55,8 +55,9 @@ struct DaemonConfig {
   uint64_t min_free_disk_bytes = uint64_t{256} << 20;
 
   uint64_t max_log_bytes = uint64_t{64} << 20;  // Of each attempt's output.
-  Duration source_timeout = 60s;        // A clone fails after waiting this long for a lost page.
-  Duration restart_timeout = 60s;       // A clone fails after waiting this long for a new host.
+  Duration source_timeout = 60s;   // A clone fails after waiting this long for a lost page.
+  Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
+  Duration disk_timeout = 60s;  // The host leaves the pool while a write of one byte takes longer.
   bool is_standby_enabled = true;       // For the forks that this host coordinates.
   bool trusts_file_timestamps = false;  // See CaptureRequest.
   uint32_t min_tree_clone_count = 24;   // Forks of this size start through a CallTree.

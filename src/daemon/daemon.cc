@@ -31,6 +31,7 @@
 #include "daemon/slurm_enforcement.h"
 #include "deployment/etcd_quota.h"
 #include "process/platform.h"
+#include "results/disk_monitor.h"
 #include "rpc/control_port.h"
 
 namespace flockfork {
@@ -87,14 +88,16 @@ proto::HostRecord DescribeThisHost(const DaemonConfig& config) {
 
 absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
                                                            const proto::HostRecord& record,
+                                                           const DataDirectory& data_directory,
                                                            const sigset_t& stop_signals) {
   // The exit ends the clones. Their attempt numbers, and every revision in memory, belong to the
   // lost history.
   etcd.SetRollbackHandler([] { _exit(EXIT_FAILURE); });
   while (true) {
     // Records name hosts, so a daemon that has lost its name must not act under it.
-    auto registry =
-        HostRegistry::Register(etcd, record, Clock::now() + 5s, [] { _exit(EXIT_FAILURE); });
+    auto registry = HostRegistry::Register(
+        etcd, record, Clock::now() + 5s, [] { _exit(EXIT_FAILURE); },
+        [&data_directory] { return data_directory.IsStalled(); });
     if (!absl::IsUnavailable(registry.status())) return registry;
     spdlog::warn(
         "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "
@@ -163,7 +166,9 @@ absl::Status RunDaemon(const DaemonConfig& config) {
 
   const proto::HostRecord host_record = DescribeThisHost(config);
   // Coordinators that find the host before it listens ask another, or retry.
-  FF_ASSIGN_OR_RETURN(const auto registry, RegisterHost(*etcd, host_record, stop_signals));
+  FF_ASSIGN_OR_RETURN(const auto registry,
+                      RegisterHost(*etcd, host_record, *data_directory, stop_signals));
+  const std::jthread disk_monitor(MonitorDisk, std::ref(*data_directory), config.disk_timeout);
   const proto::HostReference& this_host = registry->GetHost();
   ForkStore forks(*etcd);
   HostDirectory hosts(*etcd);

@@ -91,6 +91,7 @@ absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) c
 
 absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
   FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(getpid()));
+  const std::string directory_identity = files_.GetDirectoryIdentity();
   server_thread_ = {};  // The child must inherit no lock that another thread holds.
   FF_ASSIGN_OR_RETURN(Pipe monitor_pipe, CreatePipe());
   const pid_t pid = fork();
@@ -130,6 +131,11 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
     }
     sigtimedwait(&wake_signals, nullptr, &kLogPollInterval);
     has_etcd_exited = HasProcessExited(etcd_pidfd.Get());
+    // etcd would keep writing to its open files, which the next start does not see.
+    if (files_.GetDirectoryIdentity() != directory_identity) {
+      spdlog::error("{} has been replaced; stopping etcd", files_.GetEtcdDirectory().string());
+      break;
+    }
     report.log = log.ReadNewRecords();
     if (report.log == recorded_log || report.log.last_entry < required_entry) continue;
     // etcd makes its entries durable before it writes further ones.

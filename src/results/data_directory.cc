@@ -30,6 +30,7 @@ constexpr char kQuarantineName[] = "quarantine";
 // For the directory, the log and the result of a clone that has been admitted.
 constexpr uint64_t kMinFreeInodeCount = 8;
 constexpr Duration kLockTimeout = 10s;
+constexpr Duration kDescriptorTimeout = 60s;
 constexpr size_t kMaxDamageReports = 1024;
 // For partly filled blocks, extents and directory entries.
 constexpr uint64_t kMetadataBytes = 64 << 10;
@@ -47,7 +48,14 @@ absl::Status CreateDirectory(const fs::path& path) {
 }
 
 absl::Status SyncDirectory(const fs::path& path) {
-  const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  UniqueFd directory;
+  // A failure would discard a complete replica, whose input cannot be read again.
+  for (const TimePoint deadline = Clock::now() + kDescriptorTimeout;;
+       std::this_thread::sleep_for(10ms)) {
+    directory.Reset(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (directory.IsValid() || (errno != EMFILE && errno != ENFILE) || Clock::now() >= deadline)
+      break;
+  }
   if (directory.IsValid() && fsync(directory.Get()) == 0) return absl::OkStatus();
   return MakeErrnoError("cannot fsync %s", path.string());
 }
@@ -111,33 +119,62 @@ absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::Open(const fs::pat
   std::error_code error;
   fs::create_directories(path, error);
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + path.string());
-  FF_ASSIGN_OR_RETURN(UniqueFd lock, LockDirectory(path));
-  const std::string version = ReadMetadataFile(path / kFormatFileName);
+  std::unique_ptr<DataDirectory> directory(new DataDirectory(path, min_free_bytes));
+  FF_RETURN_IF_ERROR(directory->InitializeDirectory());
+  return directory;
+}
+
+absl::Status DataDirectory::InitializeDirectory() {
+  lock_.Reset();
+  FF_ASSIGN_OR_RETURN(UniqueFd lock, LockDirectory(path_));
+  const std::string version = ReadMetadataFile(path_ / kFormatFileName);
   const bool needs_upgrade = version.empty() || version == "1";
   if (!needs_upgrade && version != kInitialFormatVersion && version != kFormatVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "data directory %s has format version %s, but this flockforkd reads version %s; run the "
         "release that wrote it, or choose another data_directory",
-        path.string(), version, kFormatVersion));
+        path_.string(), version, kFormatVersion));
   }
-  if (version.empty() && !fs::exists(path / kForksName, error) &&
-      fs::exists(path / kTemporaryName, error) && !fs::is_empty(path / kTemporaryName, error)) {
+  std::error_code error;
+  if (version.empty() && !fs::exists(path_ / kForksName, error) &&
+      fs::exists(path_ / kTemporaryName, error) && !fs::is_empty(path_ / kTemporaryName, error)) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "%s has files that flockforkd did not create and would delete; move them, or choose "
         "another data_directory",
-        (path / kTemporaryName).string()));
+        (path_ / kTemporaryName).string()));
   }
-  FF_RETURN_IF_ERROR(DeleteTree(path / kTemporaryName));
-  FF_RETURN_IF_ERROR(CreateDirectory(path / kTemporaryName));
-  FF_RETURN_IF_ERROR(CreateDirectory(path / kForksName));
-  std::unique_ptr<DataDirectory> directory(
-      new DataDirectory(path, std::move(lock), min_free_bytes));
-  directory->has_current_version_ = version == kFormatVersion;
+  // Later, other threads may be using the files.
+  if (!was_initialized_) FF_RETURN_IF_ERROR(DeleteTree(path_ / kTemporaryName));
+  has_current_version_ = false;
+  FF_RETURN_IF_ERROR(CreateDirectory(path_ / kForksName));
+  FF_RETURN_IF_ERROR(CreateDirectory(path_ / kTemporaryName));
   if (needs_upgrade) {
-    FF_RETURN_IF_ERROR(directory->WriteMetadataFile(kFormatFileName, kInitialFormatVersion));
-    FF_RETURN_IF_ERROR(SyncDirectory(path / ".."));
+    // The initial version could overwrite that of a concurrent RaiseFormatVersion.
+    FF_RETURN_IF_ERROR(WriteMetadataFile(
+        kFormatFileName, was_initialized_ ? kFormatVersion : kInitialFormatVersion));
+    FF_RETURN_IF_ERROR(SyncDirectory(path_ / ".."));
   }
-  return directory;
+  has_current_version_ = version == kFormatVersion;
+  lock_ = std::move(lock);
+  was_initialized_ = true;
+  return absl::OkStatus();
+}
+
+bool DataDirectory::IsReplaced() const {
+  struct stat current {};
+  if (stat((path_ / kLockFileName).c_str(), &current) != 0) {
+    return errno == ENOENT && access(path_.c_str(), W_OK) == 0;
+  }
+  struct stat locked {};
+  return fstat(lock_.Get(), &locked) != 0 || locked.st_dev != current.st_dev ||
+         locked.st_ino != current.st_ino;
+}
+
+// After the first call this overwrites a block in place, so it waits for no other file's data.
+void DataDirectory::ProbeDisk(Duration timeout) {
+  probe_deadline_ = Clock::now() + timeout;
+  if (pwrite(lock_.Get(), "\n", 1, 0) == 1) fdatasync(lock_.Get());
+  probe_deadline_ = TimePoint::max();
 }
 
 absl::Status DataDirectory::RaiseFormatVersion() const {

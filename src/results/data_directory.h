@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "base/unique_fd.h"
 #include "results/chunk_hash_cache.h"
 
@@ -45,6 +46,16 @@ class DataDirectory {
   absl::Status RaiseFormatVersion() const;
   // Returns false if the disk has failed, or the directory has been deleted.
   bool IsAccessible() const;
+  // Returns true while a call of ProbeDisk has lasted longer than its timeout.
+  bool IsStalled() const { return Clock::now() > probe_deadline_.load(); }
+
+  // Only one thread may call these three.
+  // Writes one byte through to the disk, and ignores errors.
+  void ProbeDisk(Duration timeout);
+  // Returns true if the path names a directory other than the one that is locked.
+  bool IsReplaced() const;
+  // Locks the directory at the path and prepares it as Open does.
+  absl::Status InitializeDirectory();
 
   // Returns ResourceExhausted unless `size_bytes` more would leave `min_free_bytes` free.
   absl::Status CheckDiskSpace(uint64_t size_bytes) const;
@@ -96,8 +107,8 @@ class DataDirectory {
   ChunkHashCache& GetChunkHashCache() const { return chunk_hashes_; }
 
  private:
-  DataDirectory(std::filesystem::path path, UniqueFd lock, uint64_t min_free_bytes)
-      : path_(std::move(path)), lock_(std::move(lock)), min_free_bytes_(min_free_bytes) {}
+  DataDirectory(std::filesystem::path path, uint64_t min_free_bytes)
+      : path_(std::move(path)), min_free_bytes_(min_free_bytes) {}
   absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
   void CancelDeletions(const FileKey& file) const
@@ -106,6 +117,8 @@ class DataDirectory {
   std::filesystem::path path_;
   UniqueFd lock_;
   uint64_t min_free_bytes_;
+  bool was_initialized_ = false;
+  std::atomic<TimePoint> probe_deadline_ = TimePoint::max();
   mutable std::atomic<uint64_t> pending_write_bytes_ = 0;
   mutable std::atomic<bool> has_current_version_ = false;
   mutable ChunkHashCache chunk_hashes_;

@@ -16,6 +16,11 @@ namespace {
 
 constexpr uint64_t kWritebackBytes = 8 << 20;
 
+absl::Status CheckIsResponsive(const DataDirectory& directory) {
+  if (!directory.IsStalled()) return absl::OkStatus();
+  return absl::UnavailableError("the disk has not responded for disk_timeout_seconds");
+}
+
 // One read of this host's replica.
 class ReplicaRead {
  public:
@@ -139,6 +144,7 @@ proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t 
 absl::StatusOr<ReplicaWriter> ReplicaWriter::Create(const DataDirectory& directory,
                                                     proto::CloneKey key,
                                                     proto::ResultRecord::DigestKind digest_kind) {
+  FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
   FF_RETURN_IF_ERROR(directory.CheckDiskSpace(GetSizeWithChecksums(kChunkBytes)));
   if (digest_kind != proto::ResultRecord::BLOCK_CHECKSUMS) {
     FF_RETURN_IF_ERROR(directory.RaiseFormatVersion());
@@ -227,6 +233,7 @@ absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::Result
     return absl::OutOfRangeError(absl::StrFormat(
         "%d bytes at offset %d exceed a result of %d bytes", size, offset, result_bytes));
   }
+  FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
   return ReplicaRead(directory, result, consume, accepts_checksums)
       .ReadRange(offset, offset + size);
 }

@@ -169,6 +169,18 @@ TEST_F(ResultServiceTest, UsesAHostOutsideTheForkWhenNoCandidateWorks) {
               ElementsAre("host1", "host0"));
 }
 
+TEST_F(ResultServiceTest, RetriesTheLocalDiskWhenThereIsNoThirdHost) {
+  for (const int index : {0, 3}) StopHost(index);
+  BreakDisk(1);
+  const proto::ResultRecord record = GetValue(ReplicateResult(MakeFaultyReader([&] {
+    fs::create_directory(GetDataPath(1) / "temporary");
+    return absl::OkStatus();
+  })));
+  EXPECT_THAT(record.replica_hosts(), ElementsAre("host2", "host1"));
+  StopHost(2);
+  EXPECT_TRUE(GetValue(ReadResult(1, record)) == text_);
+}
+
 TEST_F(ResultServiceTest, NeverAcknowledgesASingleReplica) {
   for (const int index : {0, 2, 3}) StopHost(index);
   std::stop_source stop_source;

@@ -1,6 +1,9 @@
 #include "results/result_upload.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
+
+#include <system_error>
 
 #include "base/sleep.h"
 #include "results/chunk_message.h"
@@ -89,6 +92,12 @@ class RemoteDestination : public ResultUpload::Destination {
   proto::WriteReplicaRequest request_;
 };
 
+// A partition or a lack of descriptors ends by itself, but a full disk or a lost source does not.
+bool IsTransient(const absl::Status& status) {
+  return absl::IsUnavailable(status) ||
+         absl::StrContains(status.message(), std::generic_category().message(EMFILE));
+}
+
 // Returns less than the whole buffer only at the end of the input.
 absl::StatusOr<std::span<const std::byte>> FillBuffer(const ResultReader& read,
                                                       std::span<std::byte> buffer) {
@@ -151,16 +160,28 @@ absl::Status ResultUpload::StreamInput(const ResultReader& read) {
     return ApplyToDestinations(
         [&](Destination& destination) { return destination.AppendChunk(chunk, bytes); });
   });
-  while (true) {
+  for (bool is_first_chunk = true;; is_first_chunk = false) {
     FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, pipeline.GetBuffer()));
     // Hosts are chosen late, because the first chunk can take as long as the clone runs.
-    if (destinations_.empty()) OpenDestinations();
+    if (is_first_chunk) OpenDestinations();
     FF_RETURN_IF_ERROR(pipeline.SubmitChunk(bytes.size()));
     if (bytes.size() < kChunkBytes) return pipeline.FlushChunks();
   }
 }
 
 void ResultUpload::OpenDestinations() {
+  const TimePoint deadline = Clock::now() + kRefusalTimeout;
+  do {
+    tried_host_names_.clear();
+    has_transient_failure_ = false;
+    OpenLocalDestination();
+    OpenRemoteDestinations(CandidateScope::kFork);
+    if (destinations_.size() < kReplicaCount) OpenRemoteDestinations(CandidateScope::kPool);
+  } while (destinations_.empty() && has_transient_failure_ && Clock::now() < deadline &&
+           SleepUnlessStopped(kRetryDelay, stop_token_));
+}
+
+void ResultUpload::OpenLocalDestination() {
   if (auto writer =
           ReplicaWriter::Create(directory_, result_.key(), proto::ResultRecord::CHUNK_HASHES);
       writer.ok()) {
@@ -168,8 +189,6 @@ void ResultUpload::OpenDestinations() {
   } else {
     RecordFailure(host_name_, writer.status());
   }
-  OpenRemoteDestinations(CandidateScope::kFork);
-  if (destinations_.size() < kReplicaCount) OpenRemoteDestinations(CandidateScope::kPool);
 }
 
 void ResultUpload::OpenRemoteDestinations(CandidateScope scope) {
@@ -218,22 +237,25 @@ absl::Status ResultUpload::AddMissingReplica() {
   const TimePoint refusal_deadline = Clock::now() + kRefusalTimeout;
   do {
     std::vector<proto::HostReference> hosts = get_candidates_(CandidateScope::kPool);
+    has_transient_failure_ = hosts.empty();
+    hosts.emplace_back().set_name(host_name_);
     std::erase_if(hosts, [&](const auto& host) { return host.name() == source_name; });
     std::stable_partition(hosts.begin(), hosts.end(),
                           [&](const auto& host) { return host.name() != last_failed_host_; });
-    // A partition ends by itself, but a full disk or a lost source does not.
-    bool may_recover = hosts.empty();
     for (const proto::HostReference& host : hosts) {
-      const absl::Status status = client_.CopyReplica(host, result_, stop_token_);
+      const absl::Status status =
+          host.name() == host_name_
+              ? client_.RestoreLocalReplica(result_, absl::OkStatus, stop_token_)
+              : client_.CopyReplica(host, result_, stop_token_);
       if (status.ok()) {
         result_.mutable_record()->add_replica_hosts(host.name());
         return status;
       }
       if (stop_token_.stop_requested()) break;
       RecordFailure(host.name(), status);
-      may_recover = may_recover || absl::IsUnavailable(status);
     }
-    if (!(may_recover && source_name == host_name_) && Clock::now() >= refusal_deadline) {
+    if (!(has_transient_failure_ && source_name == host_name_) &&
+        Clock::now() >= refusal_deadline) {
       return AddContext(last_failure_, "no second host can store the result");
     }
   } while (SleepUnlessStopped(kRetryDelay, stop_token_));
@@ -242,6 +264,7 @@ absl::Status ResultUpload::AddMissingReplica() {
 
 void ResultUpload::RecordFailure(const std::string& host_name, const absl::Status& status) {
   last_failed_host_ = host_name;
+  has_transient_failure_ = has_transient_failure_ || IsTransient(status);
   last_failure_ = AddContext(status, host_name);
   spdlog::info("fork_id={} clone_id={} cannot store a replica on {}", result_.key().fork_id(),
                result_.key().clone_id(), std::string(last_failure_.message()));

@@ -20,7 +20,7 @@ using HostSource = std::function<std::vector<proto::HostReference>(CandidateScop
 // One call of ResultService::ReplicateResult.
 //
 // The input can be read only once, so it streams to two hosts at the same time. If one of them
-// fails, the stream continues to the other, and a third host then copies from that one.
+// fails, the stream continues to the other, and any other host then copies from that one.
 class ResultUpload {
  public:
   // `get_candidates` excludes this host.
@@ -37,7 +37,9 @@ class ResultUpload {
 
  private:
   absl::Status StreamInput(const ResultReader& read);
+  // Retries while no host accepts the result and one of them may recover.
   void OpenDestinations();
+  void OpenLocalDestination();
   void OpenRemoteDestinations(CandidateScope scope);
   // Applies `step` to each destination and drops those that fail. Fails if none remains.
   absl::Status ApplyToDestinations(const std::function<absl::Status(Destination&)>& step);
@@ -54,6 +56,7 @@ class ResultUpload {
   std::vector<std::unique_ptr<Destination>> destinations_;
   std::set<std::string> tried_host_names_;
   std::string last_failed_host_;
+  bool has_transient_failure_ = false;  // In the current round over the hosts.
   absl::Status last_failure_ = absl::UnavailableError("no other host is up");
 };
 

@@ -32,12 +32,13 @@ TimePoint GetNextRenewalTime() {
 
 absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(
     EtcdClient& etcd, proto::HostRecord record, TimePoint deadline,
-    std::function<void()> on_displacement) {
+    std::function<void()> on_displacement, std::function<bool()> is_disk_stalled) {
   // A full etcd grants no lease, and a pool without leases has no janitor to free the space.
   StoreQuota(etcd).ReclaimSpace(std::min(deadline, Clock::now() + kLeaseTtl)).IgnoreError();
   FF_RETURN_IF_ERROR(HostCatalog(etcd).CheckFormatVersion(deadline));
   std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
   registry->on_displacement_ = std::move(on_displacement);
+  registry->is_disk_stalled_ = std::move(is_disk_stalled);
   absl::Status status;
   do {  // On a busy etcd the lease can expire before the host's key is written.
     status = registry->PublishHost(deadline);
@@ -80,6 +81,14 @@ void HostRegistry::KeepRegistered(const std::stop_token& stop_token) {
   TimePoint next_renewal_time = Clock::now() + kRenewalInterval / 2;
   while (SleepUnlessStopped(next_renewal_time - Clock::now(), stop_token)) {
     next_renewal_time = GetNextRenewalTime();
+    if (is_disk_stalled_()) {
+      if (std::exchange(was_healthy, false)) {
+        spdlog::error(
+            "data_directory has not responded for disk_timeout_seconds; this host leaves the pool "
+            "until it does");
+      }
+      continue;
+    }
     absl::Status status;
     const uint64_t previous_term = renewer.GetTerm();
     if (is_published) status = renewer.RenewLease(lease_id_);

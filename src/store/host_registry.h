@@ -21,10 +21,12 @@ class HostRegistry {
   // Returns once the host is listed. Sets format_version, and keeps is_draining from the host's
   // previous run. Fails with Unavailable if etcd is unreachable until `deadline`, and with
   // FailedPrecondition if the pool has another format version.
-  // Calls `on_displacement` if another daemon takes the name while this one has no lease.
+  // Calls `on_displacement` if another daemon takes the name while this one has no lease. Lets the
+  // lease expire while `is_disk_stalled` returns true.
   static absl::StatusOr<std::unique_ptr<HostRegistry>> Register(
       EtcdClient& etcd, proto::HostRecord record, TimePoint deadline,
-      std::function<void()> on_displacement = [] {});
+      std::function<void()> on_displacement = [] {},
+      std::function<bool()> is_disk_stalled = [] { return false; });
   ~HostRegistry() { WithdrawHost(); }
 
   // Records an orderly shutdown and revokes the lease, so that the pool sees at once that this
@@ -49,6 +51,7 @@ class HostRegistry {
   EtcdClient& etcd_;
   const proto::HostRecord record_;
   std::function<void()> on_displacement_;
+  std::function<bool()> is_disk_stalled_;
   std::atomic<int64_t> lease_id_ = 0;
   std::atomic<TimePoint> last_renewal_time_ = Clock::now();
   std::atomic<TimePoint> last_expiry_time_ = TimePoint::min();

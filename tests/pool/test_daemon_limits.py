@@ -73,6 +73,36 @@ def test_join_waits_for_a_descriptor(create_pool):
     assert fork.parent.stdout.readline() == "1 \n"
 
 
+# The clone has an inherited file, which the daemon checks before the commit counts.
+COMMIT_SCRIPT = """
+import flockfork, os, sys, time
+file = open(sys.executable, "rb")
+cluster = flockfork.fork(1, timeout=60, max_attempts=1)
+if cluster.is_clone:
+    os.mkdir("running")
+    while not os.path.exists("start"):
+        time.sleep(0.02)
+    cluster.commit_result(b"result")
+else:
+    print(cluster.fork_id)
+"""
+
+
+def test_commit_waits_for_a_descriptor(create_pool, tmp_path):
+    pool = create_pool(2)
+    pid = pool.get_daemon_pid("host1")
+    for free_count in range(1, 7):
+        directory = tmp_path / str(free_count)
+        directory.mkdir()
+        parent = pool.run_command("run", "--", sys.executable, "-c", COMMIT_SCRIPT, cwd=directory)
+        wait_until((directory / "running").exists)
+        free_fds = sorted(set(range(10_000)) - set(map(int, os.listdir(f"/proc/{pid}/fd"))))
+        with lower_limit(pid, resource.RLIMIT_NOFILE, free_fds[free_count]):
+            (directory / "start").touch()
+            time.sleep(0.7)
+        pool.run_command("wait", parent.stdout.strip(), "--timeout", 60)
+
+
 def test_allocation_waits_for_memory(create_pool):
     pool = create_pool(2)
     fork = ScriptedFork(pool, 1)

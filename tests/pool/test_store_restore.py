@@ -224,6 +224,15 @@ def test_running_member_with_a_changed_value_stops(create_pool, tmp_path, state)
     assert "is damaged" in pool.run_command(*init, check=False).stderr
 
 
+def test_member_stops_when_its_directory_is_replaced(create_pool):
+    pool = create_pool(1)
+    directory = pool.get_data_directory("store1")
+    (directory / "etcd").rename(directory / "old_disk")
+    (directory / "etcd").mkdir()
+    wait_until(lambda: "has been replaced" in pool.read_daemon_log("store1"))
+    wait_until(lambda: not pool.get_daemon_pid("store1"))
+
+
 def test_members_start_once_their_disks_are_mounted(create_pool):
     pool = create_pool(1)
     pool.run_etcdctl("store0", "put", "key", "confirmed")
