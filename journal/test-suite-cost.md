@@ -49,5 +49,9 @@ CPU seconds for one file, on a loaded machine:
   build, 16 in all, took 65.4 CPU seconds without it and 37.8 with it, in one run. That whole build takes
   about 1,020 CPU seconds on a loaded machine, and its tests 90 s on 32 cores. The header is off under a
   compiler launcher, because ccache needs extra settings for it.
+- **Chosen for 0.5.0, whose suite had grown to 3,387 s:** 23 shards of the simulator's tests, whose longest of six took 356 s under
+  sanitizers; parallel fuzzers; and the three longest emulated jobs, of about ten minutes each, start in the background with the first
+  stage. No test was removed. A queue from which the emulators claim their tests was considered; it needs a writable share and private
+  interfaces of pytest, and does not shorten the longest test.
 - Not tried: a precompiled header for the GCC build, which clang-tidy cannot read, and one build for
   sanitizers and fuzzers, which would add coverage hooks to the simulator's tests.

@@ -50,13 +50,12 @@ run_unit_tests() {
     --output-on-failure --no-tests=error
 }
 
-# Starts the part of stage $1 that only computes. Such jobs run one at a time, on the cores that the
-# tests of earlier stages leave idle.
+# Starts the part of stage $1 that only computes, on the cores that the tests of earlier stages leave
+# idle.
 start_background_job() {
   rm -f "build/$1.passed"
   : >"build/$1.log"
-  env --default-signal=INT chrt --idle 0 flock build/background-job.lock "${@:2}" &>"build/$1.log" &&
-    touch "build/$1.passed" &
+  env --default-signal=INT chrt --idle 0 "${@:2}" &>"build/$1.log" && touch "build/$1.passed" &
   background_pids[$1]=$!
 }
 
@@ -99,7 +98,12 @@ run_threads_stage() {
     "${THREAD_SANITIZER_POOL_TESTS[@]}"
 }
 
-run_emulated_stage() { scripts/emulator/run-tests.sh; }
+run_emulated_stage() {
+  local exit_status=0
+  scripts/emulator/run-tests.sh short || exit_status=$?
+  wait_for_background_job emulated
+  return "$exit_status"
+}
 
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=("${ALL_STAGES[@]}")
@@ -113,11 +117,16 @@ done
 scripts/install-dependencies.sh
 scripts/build.sh all
 
+# Jobs that use all cores run one at a time.
+readonly LOCK_COMMAND=(flock build/background-job.lock)
 declare -A background_pids
 for stage in "${stages[@]}"; do
   case $stage in
-    lint) start_background_job lint scripts/lint.sh ;;
-    sanitize | fuzz | threads) start_background_job "$stage" scripts/build-instrumented.sh "$stage" ;;
+    lint) start_background_job lint "${LOCK_COMMAND[@]}" scripts/lint.sh ;;
+    sanitize | fuzz | threads)
+      start_background_job "$stage" "${LOCK_COMMAND[@]}" scripts/build-instrumented.sh "$stage"
+      ;;
+    emulated) start_background_job emulated scripts/emulator/run-tests.sh long ;;
   esac
 done
 

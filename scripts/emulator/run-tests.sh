@@ -2,9 +2,10 @@
 # The emulated stage: runs the tests that depend on the kernel on Debian's own, with swap space,
 # once for each mode of transparent huge pages. Needs a finished build.
 #
-# Usage: scripts/emulator/run-tests.sh [MODE...]
+# Usage: scripts/emulator/run-tests.sh long|short [MODE...]
 #
-# The default modes are always and madvise. Each emulator's output is kept in build/emulated.
+# The long tests occupy a few cores for minutes each, and the short ones all cores. The default modes
+# are always and madvise. Each emulator's output is kept in build/emulated.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 source scripts/job-count.sh
@@ -12,9 +13,13 @@ source scripts/job-count.sh
 readonly UNIT_TEST_NAMES=(paging_test checkpoint_test delta_test restore_test)
 readonly PYTEST=(/usr/bin/python3 -B -m pytest -p no:cacheprovider -p no:xdist)
 readonly EMULATOR_MEMORY_KIB=3000000
-readonly LOG_DIRECTORY=build/emulated
+readonly LOG_DIRECTORY=build/emulated/${1-}
 
-huge_page_modes=("$@")
+if [[ ${1-} != long && ${1-} != short ]]; then
+  echo "usage: $0 long|short [MODE...]" >&2
+  exit 2
+fi
+huge_page_modes=("${@:2}")
 ((${#huge_page_modes[@]} > 0)) || huge_page_modes=(always madvise)
 
 emulator_count=$(($(awk '/^MemTotal:/ { print $2 }' /proc/meminfo) / EMULATOR_MEMORY_KIB))
@@ -47,42 +52,52 @@ list_tests() {
   grep :: <<<"$output"
 }
 
+start_long_tests() {
+  local test_ids shard_ids
+  test_ids=$(list_tests emulated_systemd)
+  mapfile -t shard_ids <<<"$test_ids"
+  start_job "${huge_page_modes[0]}" systemd --service-manager systemd --memory-mib 1536 \
+    "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
+  test_ids=$(list_tests emulated_long)
+  for mode in "${huge_page_modes[@]}"; do
+    while read -r test_id; do
+      start_job "$mode" "${test_id##*::}" "${PYTEST[@]}" --verbose "$test_id"
+    done <<<"$test_ids"
+  done
+}
+
+start_short_tests() {
+  local test_ids shard_ids
+  # The unit tests end early, and the last shards take over their emulators.
+  local shard_count=$((emulator_count / ${#huge_page_modes[@]} - 1))
+  # Fewer shards could each exceed the emulator's timeout.
+  ((shard_count >= 4)) || shard_count=4
+  for mode in "${huge_page_modes[@]}"; do
+    for name in "${UNIT_TEST_NAMES[@]}"; do start_job "$mode" "$name" "build/tests/$name"; done
+  done
+  test_ids=$(list_tests "(emulated or emulated_only) and not (emulated_systemd or emulated_long)")
+  for mode in "${huge_page_modes[@]}"; do
+    for ((shard_number = 1; shard_number <= shard_count; ++shard_number)); do
+      mapfile -t shard_ids < <(sed --quiet "$shard_number~${shard_count}p" <<<"$test_ids")
+      ((${#shard_ids[@]} > 0)) || break
+      start_job "$mode" "shard$shard_number" "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
+    done
+  done
+  test_ids=$(list_tests emulated_parallel)
+  mapfile -t shard_ids <<<"$test_ids"
+  local core_count=$((FLOCKFORK_JOB_COUNT < 4 ? FLOCKFORK_JOB_COUNT : 4))
+  for mode in "${huge_page_modes[@]}"; do
+    # This clock does not count instructions, so each emulated core needs a real one.
+    wait_for_job_count $((FLOCKFORK_JOB_COUNT > 2 * core_count ? FLOCKFORK_JOB_COUNT - 2 * core_count : 0))
+    start_job "$mode" parallel --cores "$core_count" "${PYTEST[@]}" --verbose "${shard_ids[@]}"
+  done
+}
+
 scripts/emulator/run.sh uname --kernel-name --kernel-release --kernel-version
 scripts/emulator/run.sh build/tests/guests/compare_exchange_flags
-test_ids=$(list_tests "(emulated or emulated_only) and not emulated_systemd and not emulated_long")
-long_test_ids=$(list_tests emulated_long)
-parallel_test_ids=$(list_tests emulated_parallel)
-systemd_test_ids=$(list_tests emulated_systemd)
-# The unit tests are short, so the last shards take over their emulators.
-shard_count=$(((emulator_count - 1) / ${#huge_page_modes[@]} - $(wc --lines <<<"$long_test_ids")))
-# Fewer shards could each exceed the emulator's timeout.
-((shard_count >= 4)) || shard_count=4
 rm -rf "$LOG_DIRECTORY"
-mkdir "$LOG_DIRECTORY"
-
-mapfile -t shard_ids <<<"$systemd_test_ids"
-start_job "${huge_page_modes[0]}" systemd --service-manager systemd --memory-mib 1536 \
-  "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
-for mode in "${huge_page_modes[@]}"; do
-  while read -r test_id; do
-    start_job "$mode" "${test_id##*::}" "${PYTEST[@]}" --verbose "$test_id"
-  done <<<"$long_test_ids"
-  for name in "${UNIT_TEST_NAMES[@]}"; do start_job "$mode" "$name" "build/tests/$name"; done
-done
-for mode in "${huge_page_modes[@]}"; do
-  for ((shard_number = 1; shard_number <= shard_count; ++shard_number)); do
-    mapfile -t shard_ids < <(sed --quiet "$shard_number~${shard_count}p" <<<"$test_ids")
-    ((${#shard_ids[@]} > 0)) || break
-    start_job "$mode" "shard$shard_number" "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
-  done
-done
-mapfile -t shard_ids <<<"$parallel_test_ids"
-core_count=$((FLOCKFORK_JOB_COUNT < 4 ? FLOCKFORK_JOB_COUNT : 4))
-for mode in "${huge_page_modes[@]}"; do
-  # This clock does not count instructions, so each emulated core needs a real one.
-  wait_for_job_count $((FLOCKFORK_JOB_COUNT > 2 * core_count ? FLOCKFORK_JOB_COUNT - 2 * core_count : 0))
-  start_job "$mode" parallel --cores "$core_count" "${PYTEST[@]}" --verbose "${shard_ids[@]}"
-done
+mkdir -p "$LOG_DIRECTORY"
+"start_$1_tests"
 wait
 
 mapfile -t failed_logs < <(find "$LOG_DIRECTORY" -type f -not -name '*.passed')
