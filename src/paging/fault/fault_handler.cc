@@ -1,5 +1,6 @@
 #include "paging/fault/fault_handler.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
@@ -42,6 +43,10 @@ absl::Status CheckFaultOutcome(Userfaultfd::Outcome outcome, uint64_t address) {
   }
   if (outcome != Userfaultfd::Outcome::kFailed) return absl::OkStatus();
   return absl::InternalError(MakeErrnoError("cannot fill address %#x", address).message());
+}
+
+bool HasOutstandingEvent(const AddressSpace& address_space) {
+  return address_space.GetUserfaultfd().ProbePage(kProbeAddress) == Userfaultfd::Outcome::kBusy;
 }
 
 }  // namespace
@@ -184,15 +189,27 @@ absl::Status FaultHandler::RunEventLoop(const std::stop_token& stop_token) {
           std::ranges::none_of(GetAddressSpaces(), &AddressSpace::HasUnorderedMoves), Clock::now());
       timeout = kBusyRetryInterval;
     }
-    for (Fault& fault : std::exchange(unhandled_faults_, {})) {
-      const Outcome outcome = HandleFault(*fault.address_space, fault.address);
-      FF_RETURN_IF_ERROR(CheckFaultOutcome(outcome, fault.address));
-      if (outcome != Outcome::kBusy) continue;
-      unhandled_faults_.push_back(std::move(fault));
-      timeout = kBusyRetryInterval;
-    }
+    FF_RETURN_IF_ERROR(HandleQueuedFaults());
+    if (!unhandled_faults_.empty()) timeout = kBusyRetryInterval;
     ThrottleThread(stop_token);
     FF_RETURN_IF_ERROR(WaitAndReadMessages(timeout, stop_token));
+  }
+  return absl::OkStatus();
+}
+
+// While an event is outstanding, each iteration of the event loop reads one message, and the kernel
+// returns all faults before the event. So a queued fault must cost no request in that state.
+absl::Status FaultHandler::HandleQueuedFaults() {
+  absl::flat_hash_set<const AddressSpace*> busy_spaces;
+  for (Fault& fault : std::exchange(unhandled_faults_, {})) {
+    AddressSpace& address_space = *fault.address_space;
+    if (!busy_spaces.contains(&address_space)) {
+      const Outcome outcome = HandleFault(address_space, fault.address);
+      FF_RETURN_IF_ERROR(CheckFaultOutcome(outcome, fault.address));
+      if (outcome != Outcome::kBusy) continue;
+      if (HasOutstandingEvent(address_space)) busy_spaces.insert(&address_space);
+    }
+    unhandled_faults_.push_back(std::move(fault));
   }
   return absl::OkStatus();
 }
@@ -344,6 +361,11 @@ FaultHandler::Outcome FaultHandler::InstallNeighborhood(AddressSpace& address_sp
 
 absl::Status FaultHandler::RetryPendingFaults(TimePoint now) {
   for (const auto& address_space : GetAddressSpaces()) {
+    // The repeated faults would overtake the unread event, possibly for ever.
+    if (!address_space->GetPendingFaults().IsEmpty() && HasOutstandingEvent(*address_space) &&
+        address_space->GetUserfaultfd().HasMessage()) {
+      continue;
+    }
     const PendingFaults::Retry retry =
         address_space->GetPendingFaults().PrepareRetry(now, kFaultRetryInterval);
     absl::Status status = dependencies_.provider.GetSourceTimeout().CheckWaitDuration(

@@ -74,6 +74,7 @@ class FaultHandler {
 
   // These run on the handler's thread.
   absl::Status RunEventLoop(const std::stop_token& stop_token);
+  absl::Status HandleQueuedFaults();
   void ThrottleThread(const std::stop_token& stop_token);
   absl::Status WaitAndReadMessages(Duration timeout, const std::stop_token& stop_token);
   absl::Status ReadMessages(const std::shared_ptr<AddressSpace>& address_space);
