@@ -80,6 +80,9 @@ disturbed attempts, the pages with equal frames are compared byte by byte.
 | Hold a reference to each page, which prevents its move | Not built. Only `vmsplice` in the snapshot takes one without breaking copy-on-write, at one pipe buffer per page |
 | Treat a disturbed chunk as changed | A parent's host that compacts would send its whole image again |
 
+To close that case, the bytes of all equal frames are now compared too; see
+[the bug](bugs/concurrent_migrations_hide_a_changed_page.md). The times above predate that.
+
 ## Wrong guesses
 
 - The exclusive bit of a page map entry seemed to close the race completely. It does not, because an older

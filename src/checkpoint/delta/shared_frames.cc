@@ -10,14 +10,17 @@
 #include "base/anonymous_mapping.h"
 #include "base/machine.h"
 #include "base/parallel.h"
+#include "base/time.h"
 #include "checkpoint/byte_source.h"
 
 namespace flockfork {
 namespace {
 
 constexpr uint64_t kChunkBytes = 8 * kHugePageSize;
-constexpr uint64_t kMinBytesPerThread = uint64_t{128} << 20;
-constexpr uint64_t kMaxThreadCount = 8;
+constexpr uint64_t kMinBytesPerThread = uint64_t{16} << 20;
+constexpr uint64_t kMaxThreadCount = 16;
+// The fork waits meanwhile. Hosts find the remaining pages by their digests.
+constexpr Duration kMaxCompareDuration = 5s;
 constexpr int kMaxAttemptCount = 16;
 constexpr uint64_t kCompareBytes = 16 * kPageSize;
 
@@ -69,10 +72,15 @@ bool IdentifiesAnonymousPage(PageMapEntry entry, const ZeroFrames& zero_frames) 
   return entry.IsSwapped() && (entry.GetFrame() & kSwapTypeMask) <= kMaxSwapDeviceType;
 }
 
-absl::StatusOr<std::vector<AddressRange>> CompareFrames(const SnapshotReader& snapshot,
-                                                        const SnapshotReader& base,
-                                                        AddressRange chunk,
-                                                        const ZeroFrames& zero_frames) {
+struct FrameMatches {
+  std::vector<AddressRange> resident_ranges;
+  std::vector<AddressRange> swapped_ranges;
+  bool overlaps_page_moves = false;
+};
+
+absl::StatusOr<FrameMatches> CompareFrames(const SnapshotReader& snapshot,
+                                           const SnapshotReader& base, AddressRange chunk,
+                                           const ZeroFrames& zero_frames) {
   // Between two reads, compaction or swap can free the base's frame and reuse it for the other
   // process's page. So the base must have the frame both before and after the other has it. Its
   // return to the frame then lies entirely between the reads, where ReadPageMoveCount counts it.
@@ -85,7 +93,7 @@ absl::StatusOr<std::vector<AddressRange>> CompareFrames(const SnapshotReader& sn
   FF_RETURN_IF_ERROR(snapshot.read_entries(chunk.address, entries));
   FF_RETURN_IF_ERROR(base.read_entries(chunk.address, after));
 
-  std::vector<AddressRange> shared_ranges;
+  FrameMatches matches;
   bool is_zero_block = false;
   for (size_t index = 0; index < page_count; ++index) {
     const uint64_t address = chunk.address + index * kPageSize;
@@ -95,15 +103,17 @@ absl::StatusOr<std::vector<AddressRange>> CompareFrames(const SnapshotReader& sn
     }
     if (!is_zero_block && entry.HasSameLocation(before[index]) &&
         entry.HasSameLocation(after[index]) && IdentifiesAnonymousPage(entry, zero_frames)) {
-      AppendRange(shared_ranges, {address, kPageSize});
+      AppendRange(entry.IsPresent() ? matches.resident_ranges : matches.swapped_ranges,
+                  {address, kPageSize});
     }
   }
-  return shared_ranges;
+  return matches;
 }
 
 absl::StatusOr<std::vector<AddressRange>> CompareBytes(const SnapshotReader& snapshot,
                                                        const SnapshotReader& base,
-                                                       std::span<const AddressRange> ranges) {
+                                                       std::span<const AddressRange> ranges,
+                                                       bool accepts_zeros) {
   std::vector<AddressRange> equal_ranges;
   std::vector<std::byte> bytes(kCompareBytes);
   std::vector<std::byte> base_bytes(kCompareBytes);
@@ -113,10 +123,10 @@ absl::StatusOr<std::vector<AddressRange>> CompareBytes(const SnapshotReader& sna
       FF_RETURN_IF_ERROR(snapshot.read_bytes(address, std::span(bytes).first(size_bytes)));
       FF_RETURN_IF_ERROR(base.read_bytes(address, std::span(base_bytes).first(size_bytes)));
       for (uint64_t offset = 0; offset < size_bytes; offset += kPageSize) {
-        // As for ZeroFrames, zeros prove nothing.
         const auto page = std::span(bytes).subspan(offset, kPageSize);
         if (std::memcmp(page.data(), &base_bytes[offset], kPageSize) == 0 &&
-            std::ranges::any_of(page, [](std::byte byte) { return byte != std::byte{0}; })) {
+            (accepts_zeros ||
+             std::ranges::any_of(page, [](std::byte byte) { return byte != std::byte{0}; }))) {
           AppendRange(equal_ranges, {address + offset, kPageSize});
         }
       }
@@ -147,7 +157,7 @@ RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& 
       chunks.push_back({start, std::min(RoundUp(start + 1, kChunkBytes), range.GetEnd()) - start});
     }
   }
-  std::vector<absl::StatusOr<std::vector<AddressRange>>> results(chunks.size());
+  std::vector<absl::StatusOr<FrameMatches>> results(chunks.size());
   const auto thread_count =
       std::min<uint64_t>({total_bytes / kMinBytesPerThread, kMaxThreadCount, GetUsableCoreCount()});
   const auto compare_frames = [&](size_t index) {
@@ -157,16 +167,29 @@ RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& 
     for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
       if (RunWithoutPageMoves(read_move_count, [&] { compare_frames(index); })) return;
     }
-    if (results[index].ok()) results[index] = CompareBytes(snapshot, base, *results[index]);
+    if (results[index].ok()) results[index]->overlaps_page_moves = true;
   };
   if (!RunWithoutPageMoves(read_move_count,
                            [&] { RunInParallel(chunks.size(), thread_count, compare_frames); })) {
     RunInParallel(chunks.size(), thread_count, compare_between_moves);
   }
+  // move_pages(2) counts its moves only at the end of a batch, so equal frames alone prove nothing.
+  std::vector<std::vector<AddressRange>> equal_ranges(chunks.size());
+  const TimePoint deadline = Clock::now() + kMaxCompareDuration;
+  RunInParallel(chunks.size(), thread_count, [&](size_t index) {
+    if (!results[index].ok() || Clock::now() >= deadline) return;
+    FrameMatches& matches = *results[index];
+    std::vector<AddressRange>& compared_ranges = matches.resident_ranges;
+    std::ranges::copy(
+        matches.swapped_ranges,
+        std::back_inserter(matches.overlaps_page_moves ? compared_ranges : equal_ranges[index]));
+    // As for ZeroFrames, equal zeros add nothing to the evidence of the frames.
+    const auto ranges = CompareBytes(snapshot, base, compared_ranges,
+                                     /*accepts_zeros=*/!matches.overlaps_page_moves);
+    if (ranges.ok()) std::ranges::copy(*ranges, std::back_inserter(equal_ranges[index]));
+  });
   std::vector<AddressRange> shared_ranges;
-  for (const auto& result : results) {
-    if (result.ok()) std::ranges::copy(*result, std::back_inserter(shared_ranges));
-  }
+  for (const auto& part : equal_ranges) std::ranges::copy(part, std::back_inserter(shared_ranges));
   return RangeSet(std::move(shared_ranges));
 }
 

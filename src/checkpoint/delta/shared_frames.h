@@ -1,5 +1,4 @@
-// Finds equal pages of two snapshot processes without reading them. journal/image-delta.md has the
-// argument.
+// Finds equal pages of two snapshot processes. journal/image-delta.md has the argument.
 #pragma once
 
 #include <functional>
@@ -21,8 +20,8 @@ using PageMoveCounter = std::function<std::optional<uint64_t>()>;
 
 // Returns the parts of `ranges` at which both processes map the same anonymous page frame or swap
 // slot. Omits the kernel's zero pages, and whatever cannot be read: all of it if a process has
-// ended, or if the caller lacks CAP_SYS_ADMIN. Equal frames count only if the kernel moved no page
-// between the reads. Where repeated attempts find no such interval, the bytes are compared.
+// ended, or if the caller lacks CAP_SYS_ADMIN. The bytes of equal frames are compared too, for at
+// most 5 s. Those of equal swap slots are compared only if the kernel keeps moving pages.
 RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
                           std::span<const AddressRange> ranges,
                           const PageMoveCounter& read_move_count = ReadPageMoveCount);

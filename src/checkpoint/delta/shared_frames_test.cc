@@ -38,12 +38,12 @@ bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>&
 
 TEST(SharedFramesTest, AcceptsOnlyAnonymousFramesAndSwapSlots) {
   for (const uint64_t entry : {kPresent | kFrame, kSwapped | kFrame}) {
-    EXPECT_TRUE(IsShared({entry}, {entry}));
+    EXPECT_TRUE(IsShared({entry}, {entry}, /*value=*/1));
   }
-  EXPECT_FALSE(IsShared({kPresent | kFrame}, {kSwapped | kFrame}));
+  EXPECT_FALSE(IsShared({kPresent | kFrame}, {kSwapped | kFrame}, /*value=*/1));
   constexpr uint64_t kMarker = kSwapped | 1 << 5 | 31;
   for (const uint64_t entry : {uint64_t{0}, kPresent, kPresent | kFile | kFrame, kMarker}) {
-    EXPECT_FALSE(IsShared({entry}, {entry})) << std::hex << entry;
+    EXPECT_FALSE(IsShared({entry}, {entry}, /*value=*/1)) << std::hex << entry;
   }
 }
 
@@ -60,9 +60,8 @@ TEST(SharedFramesTest, RejectsAFrameThatTwoPagesOccupyAlternately) {
   EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused}));
 }
 
-// A known bug, which tests/state runs as an expected failure. move_pages(2) counts a move only at
-// the end of its batch.
-TEST(SharedFramesTest, DISABLED_RejectsThatFrameIfTheMovesAreNotYetCounted) {
+// move_pages(2) counts a move only at the end of its batch.
+TEST(SharedFramesTest, RejectsThatFrameIfTheMovesAreNotYetCounted) {
   constexpr uint64_t kReused = kPresent | kFrame;
   EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused},
                         /*value=*/2, [] { return 0; }));
