@@ -12,3 +12,11 @@ stack is not covered.
 
 **Test.** `tests/state/interrupted_vdso.c`, which builds such a frame, since only one CPU model was available. It failed
 on the old code.
+
+**Second fix** (`deep_signal_frame_keeps_vdso_address.sh`). The search now covers the used part of each stack: up to the
+end of the alternate stack, the thread's descriptor or the mapping. A coroutine's stack can lie in a large heap, which is
+searched to its end only if the thread's signal mask fits a running handler. That read delays such a fork. The test's
+handler now uses 200 KiB, and failed on the old code.
+
+A handler on such a heap that unblocks its own signal, or one that has switched to another coroutine, leaves no trace in
+the thread's state. Its frame is then indistinguishable from the program's data, so no further fix is left to try.

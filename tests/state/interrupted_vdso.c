@@ -27,8 +27,10 @@ static void wait_in_handler(int number, siginfo_t* information, void* context) {
   (void)number, (void)information;
   greg_t* address = &((ucontext_t*)context)->uc_mcontext.gregs[REG_RIP];
   *address = interrupted_address;
+  volatile char padding[200 << 10]; /* Separates the frame from the stack pointer. */
+  padding[0] = 0;
   saved_address = address;
-  while (true) pause();
+  while (padding[0] == 0) pause();
 }
 
 static void* raise_signal(void* argument) { return raise(SIGUSR1) == 0 ? argument : NULL; }

@@ -4,6 +4,7 @@
 #include <ucontext.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <vector>
 
@@ -13,22 +14,68 @@
 namespace flockfork {
 namespace {
 
-constexpr uint64_t kMaxHandlerStackBytes = uint64_t{64} << 10;
+// A mapping that extends further above a stack pointer can be a heap with a coroutine's stack.
+constexpr uint64_t kMaxOrdinaryStackBytes = uint64_t{8} << 20;
+constexpr uint64_t kChunkBytes = uint64_t{64} << 10;
+constexpr uint64_t kUserSegments = 0x002b'0000'0000'0033;  // ss and cs, as in REG_CSGSFS.
+constexpr uint64_t kSegmentsOffset = REG_CSGSFS * sizeof(uint64_t);
 // For each thread: its present stack, and those that its handlers have interrupted.
 constexpr size_t kMaxStackCount = 4;
-constexpr uint64_t kUserSegments = 0x002b'0000'0000'0033;  // ss and cs, as in REG_CSGSFS.
 
-// Returns the words from `address` on. In a clone they end at an unfetched page, whose frames the
-// first fork has moved.
-std::vector<uint64_t> ReadStack(std::span<const GuestMapping> mappings, uint64_t address,
-                                SnapshotProcess& snapshot) {
+// Whether the signal mask permits that a handler is running outside an alternate stack.
+bool MayRunHandler(const proto::Descriptor& descriptor, const proto::Thread& thread) {
+  return thread.tid() != descriptor.calling_tid() &&
+         std::ranges::any_of(descriptor.signal_actions(), [&](const proto::SignalAction& action) {
+           const bool is_blocked = (thread.signal_mask() >> (action.signal_number() - 1) & 1) != 0;
+           return action.handler() > reinterpret_cast<uint64_t>(SIG_IGN) &&
+                  (is_blocked || (action.flags() & SA_NODEFER) != 0) &&
+                  ((action.flags() & SA_ONSTACK) == 0 || thread.signal_stack_bytes() == 0);
+         });
+}
+
+// Returns the addresses from the stack pointer `address` on that can hold signal frames.
+AddressRange FindStackRange(std::span<const GuestMapping> mappings,
+                            const proto::Descriptor& descriptor, const proto::Thread& thread,
+                            uint64_t thread_pointer, uint64_t address) {
   const GuestMapping* mapping = FindMapping(mappings, address);
   if (mapping == nullptr || mapping->is_shared || mapping->copy != nullptr) return {};
-  std::vector<uint64_t> words(std::min(kMaxHandlerStackBytes, mapping->range.GetEnd() - address) /
-                              sizeof(uint64_t));
-  words.resize(snapshot.ReadResidentBytes(address, std::as_writable_bytes(std::span(words))) /
-               sizeof(uint64_t));
-  return words;
+  uint64_t size_bytes = mapping->range.GetEnd() - address;
+  if (const uint64_t offset = address - thread.signal_stack_address();
+      offset < thread.signal_stack_bytes()) {
+    size_bytes = std::min(size_bytes, thread.signal_stack_bytes() - offset);
+  } else if (thread_pointer - address < size_bytes) {
+    size_bytes = thread_pointer - address;  // glibc keeps the thread's descriptor atop its stack.
+  } else if (size_bytes > kMaxOrdinaryStackBytes && !mapping->HasFlag("gd") &&
+             !MayRunHandler(descriptor, thread)) {
+    size_bytes = kChunkBytes;
+  }
+  return {address, size_bytes};
+}
+
+// Appends the stack pointers that the frames in `stack` have saved, unless they lie in `stack`.
+absl::Status MoveFrames(AddressRange stack, uint64_t vdso_address, SnapshotProcess& snapshot,
+                        std::vector<uint64_t>& stack_pointers) {
+  std::vector<uint64_t> words((kChunkBytes + kSegmentsOffset) / sizeof(uint64_t));
+  const std::span<std::byte> buffer = std::as_writable_bytes(std::span(words));
+  for (uint64_t address = stack.address; address < stack.GetEnd();) {
+    const size_t read_bytes = snapshot.ReadResidentBytes(
+        address, buffer.first(std::min(buffer.size(), stack.GetEnd() - address)));
+    for (size_t index = 0; index + REG_CSGSFS < read_bytes / sizeof(uint64_t); ++index) {
+      if (words[index + REG_CSGSFS] != kUserSegments) continue;
+      if (words[index + REG_RSP] - stack.address >= stack.size_bytes) {
+        stack_pointers.push_back(words[index + REG_RSP]);
+      }
+      const uint64_t offset = words[index + REG_RIP] - vdso_address;
+      const uint64_t portable_offset = FindPortableVdsoOffset(GetVdsoImage(), offset);
+      if (portable_offset == offset) continue;
+      FF_RETURN_IF_ERROR(snapshot.WriteWord(address + (index + REG_RIP) * sizeof(uint64_t),
+                                            vdso_address + portable_offset));
+    }
+    // In a clone, a read ends at an unfetched page, whose frames the first fork has moved.
+    address = read_bytes >= kChunkBytes ? address + kChunkBytes
+                                        : RoundUp(address + read_bytes + 1, kPageSize);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -42,19 +89,10 @@ absl::Status MoveSignalFramesToPortableInstructions(std::span<const GuestMapping
     user_regs_struct registers{};
     std::memcpy(&registers, thread.registers().data(), sizeof registers);
     std::vector<uint64_t> stack_pointers = {registers.rsp};
-    for (size_t stack_index = 0; stack_index < std::min(stack_pointers.size(), kMaxStackCount);
-         ++stack_index) {
-      const uint64_t address = RoundDown(stack_pointers[stack_index], sizeof(uint64_t));
-      const std::vector<uint64_t> words = ReadStack(mappings, address, snapshot);
-      for (size_t index = 0; index + REG_CSGSFS < words.size(); ++index) {
-        if (words[index + REG_CSGSFS] != kUserSegments) continue;
-        stack_pointers.push_back(words[index + REG_RSP]);
-        const uint64_t offset = words[index + REG_RIP] - vdso->range.address;
-        const uint64_t portable_offset = FindPortableVdsoOffset(GetVdsoImage(), offset);
-        if (portable_offset == offset) continue;
-        FF_RETURN_IF_ERROR(snapshot.WriteWord(address + (index + REG_RIP) * sizeof(uint64_t),
-                                              vdso->range.address + portable_offset));
-      }
+    for (size_t index = 0; index < std::min(stack_pointers.size(), kMaxStackCount); ++index) {
+      const AddressRange stack = FindStackRange(mappings, descriptor, thread, registers.fs_base,
+                                                RoundDown(stack_pointers[index], sizeof(uint64_t)));
+      FF_RETURN_IF_ERROR(MoveFrames(stack, vdso->range.address, snapshot, stack_pointers));
     }
   }
   return absl::OkStatus();
