@@ -18,3 +18,7 @@ can consume a socket's pending error. Calls with an array of buffers stay open (
 
 **Review.** `continued_transfer_loses_connection_reset` (area `review_late`) showed that the lost error needs no race: a continued `recv`
 consumed a later reset, and the stream seemed to end normally. That is worse than a partial count, so the fix is undone for `recv`, which is open again.
+
+**Vectors.** The trampoline now also continues `writev` and `sendmsg`, with one call for the rest of the current buffer and
+one for the later buffers. A copy of the vector could overflow a small stack. `sendfile` is not continued, because its
+ordinary result on a pipe is partial too, and a further call could block. The extended test failed on the old code.

@@ -16,5 +16,9 @@
 // The kernel's limit of Landlock layers in one domain.
 #define FF_MAX_LANDLOCK_LAYER_COUNT 16
 
-// The frame of the transfer trampoline: two words below the red zone.
-#define FF_TRANSFER_FRAME_BYTES 144
+// Offsets into the TransferFrame at %rsp (stopped_thread.cc), and its size with the red zone.
+#define FF_TRANSFER_RETURN_ADDRESS 8
+#define FF_TRANSFER_ORIGINAL_ARGUMENTS 16
+#define FF_TRANSFER_FIRST_CALL_BYTES 32
+#define FF_TRANSFER_SECOND_CALL 40
+#define FF_TRANSFER_FRAME_BYTES 320

@@ -120,21 +120,29 @@ recover:
   pop %r11
   iretq  // Loads %rip, the flags and %rsp at once, without writing to the thread's red zone.
 
-// Transfers the rest of a buffer at %rsi with %rdx bytes, and returns the total count as if from the
-// original call. The frame has that call's count and return address. pthread_cancel unwinds it.
+// Transfers the rest of a buffer, and then with a second call any further buffers of a vector.
+// Returns the total count as if from the original call. pthread_cancel unwinds it.
 entry flockfork_transfer_trampoline
   .cfi_startproc
   .cfi_def_cfa_offset FF_TRANSFER_FRAME_BYTES
-  .cfi_offset %rip, 8 - FF_TRANSFER_FRAME_BYTES
+  .cfi_offset %rip, FF_TRANSFER_RETURN_ADDRESS - FF_TRANSFER_FRAME_BYTES
+1:
   syscall
-  mov (%rsp), %r11
-  sub %r11, %rsi
-  add %r11, %rdx
-  xor %ecx, %ecx
   test %rax, %rax
-  cmovs %rcx, %rax
-  add %r11, %rax
-  mov 8(%rsp), %rcx
+  js 2f
+  add %rax, (%rsp)
+  cmp FF_TRANSFER_FIRST_CALL_BYTES(%rsp), %rax
+  jne 2f
+  movq $-1, FF_TRANSFER_FIRST_CALL_BYTES(%rsp)
+  mov FF_TRANSFER_SECOND_CALL(%rsp), %rax
+  mov FF_TRANSFER_SECOND_CALL + 8(%rsp), %rsi
+  mov FF_TRANSFER_SECOND_CALL + 16(%rsp), %rdx
+  jmp 1b
+2:
+  mov (%rsp), %rax
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS(%rsp), %rsi
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 8(%rsp), %rdx
+  mov FF_TRANSFER_RETURN_ADDRESS(%rsp), %rcx
   .cfi_register %rip, %rcx
   add $FF_TRANSFER_FRAME_BYTES, %rsp
   .cfi_def_cfa_offset 0

@@ -125,7 +125,8 @@ absl::Status GuestThreads::TraceCallerSyscalls() {
   return caller_.ContinueToSyscall();
 }
 
-absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled) {
+absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled,
+                                                  absl::FunctionRef<bool()> needs_stop) {
   constexpr Duration kCancellationCheckInterval = 20ms;
   while (!is_cancelled()) {
     const absl::Status status =
@@ -135,14 +136,14 @@ absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_c
     FF_ASSIGN_OR_RETURN(const user_regs_struct registers, caller_.GetRegisters());
     if (registers.orig_rax == SYS_fork ||
         (registers.orig_rax == SYS_clone && (registers.rdi & CLONE_VM) == 0)) {
-      FF_RETURN_IF_ERROR(StopOtherThreads());
+      if (needs_stop()) FF_RETURN_IF_ERROR(StopOtherThreads());
       return caller_.Detach();
     }
     FF_RETURN_IF_ERROR(caller_.ContinueToSyscall());
   }
   return MakeRefusal(
       "fork_function has not called fork(2) on the calling thread, while other threads can write "
-      "to shared memory");
+      "to shared memory or use descriptors");
 }
 
 void GuestThreads::ResumeThreads() {

@@ -1,10 +1,13 @@
 #include "checkpoint/threads/parent_pause.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "base/procfs.h"
 #include "checkpoint/capture_request.h"
@@ -14,18 +17,38 @@
 namespace flockfork {
 namespace {
 
-// Only the names are read, because stat(2) can wait for a file server.
-bool HasOpenMemoryObject(pid_t pid) {
-  return std::ranges::any_of(
-      ListProcDirectory(pid, "fd").value_or(std::vector<int>()), [pid](int fd) {
-        const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("");
-        return fd > STDERR_FILENO &&
-               (path.ends_with(" (deleted)") || path.starts_with("/dev/shm/"));
-      });
+// What a thread can change through the descriptors that a fork(2) child shares.
+struct DescriptorState {
+  bool has_memory_object = false;
+  bool has_readable_file = false;
+  size_t channel_count = 0;  // Pipes, sockets and eventfds, with the fork's own connection.
+  std::set<std::tuple<int, std::string, uint64_t>> nonzero_offsets;  // With number and path.
+};
+
+// Only procfs is read, because stat(2) can wait for a file server.
+DescriptorState ReadDescriptorState(pid_t pid) {
+  DescriptorState state;
+  for (const int fd : ListProcDirectory(pid, "fd").value_or(std::vector<int>())) {
+    const std::string path = ReadProcLink(pid, absl::StrCat("fd/", fd)).value_or("");
+    if (fd > STDERR_FILENO) {
+      state.has_memory_object |= path.ends_with(" (deleted)") || path.starts_with("/dev/shm/");
+      if (path.starts_with("pipe:") || path.starts_with("socket:") || path.ends_with("[eventfd]")) {
+        ++state.channel_count;
+      }
+    }
+    const bool is_output = fd == STDOUT_FILENO || fd == STDERR_FILENO;
+    if (is_output || !path.starts_with('/') || path.starts_with("/dev/")) continue;
+    const std::string info = ReadProcFile(pid, absl::StrCat("fdinfo/", fd)).value_or("");
+    if ((ParseNumber(FindField(info, "flags"), 8) & O_ACCMODE) == O_WRONLY) continue;
+    state.has_readable_file = true;
+    if (const uint64_t offset = ParseNumber(FindField(info, "pos")); offset != 0) {
+      state.nonzero_offsets.emplace(fd, path, offset);
+    }
+  }
+  return state;
 }
 
-bool HasWritableSharedMemory(pid_t pid, bool ignores_semaphores) {
-  if (HasOpenMemoryObject(pid)) return true;
+bool HasWritableSharedMapping(pid_t pid, bool ignores_semaphores) {
   const auto mappings = ReadMappings(pid, "maps");
   return !mappings.ok() || std::ranges::any_of(*mappings, [&](const ProcMapping& mapping) {
     if (ignores_semaphores && mapping.name.starts_with("/dev/shm/sem.")) return false;
@@ -61,10 +84,9 @@ absl::StatusOr<SwitchCounts> ReadBlockedThreads(pid_t pid, pid_t calling_tid) {
 }  // namespace
 
 ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
-                         bool ignores_semaphores, TimePoint deadline)
-    : query_address_(query_address) {
+                         bool detaches_descriptors, TimePoint deadline)
+    : query_address_(query_address), detaches_descriptors_(detaches_descriptors) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
-  if (!HasWritableSharedMemory(parent.pid, ignores_semaphores)) return;
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
     RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });
@@ -75,24 +97,44 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t
 
 absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_tid,
                                       TimePoint deadline) {
+  const DescriptorState initial_state = ReadDescriptorState(parent.pid);
+  const auto has_shared_memory = [&](const DescriptorState& state) {
+    return state.has_memory_object || HasWritableSharedMapping(parent.pid, detaches_descriptors_);
+  };
+  // Without a stop, a capture is valid if only offsets could have changed, and none has.
+  const bool has_only_offsets = !has_shared_memory(initial_state) &&
+                                (detaches_descriptors_ || initial_state.channel_count <= 1);
+  const auto is_state_unchanged = [&] {
+    return has_only_offsets &&
+           std::ranges::includes(initial_state.nonzero_offsets,
+                                 ReadDescriptorState(parent.pid).nonzero_offsets);
+  };
   const auto threads = GuestThreads::Attach(
       parent, {.tid = calling_tid, .trampolines = {.query_address = query_address_}},
       /*has_collapse_filter=*/false, deadline);
   if (!threads.ok()) {
     // Under another tracer, no thread can be stopped. Threads that stay blocked need no stop.
     const auto initial_counts = ReadBlockedThreads(parent.pid, calling_tid);
-    if (!initial_counts.ok()) return threads.status();
     may_fork_.Notify();
     may_resume_.WaitForNotification();
-    const bool is_unchanged = ReadBlockedThreads(parent.pid, calling_tid) == initial_counts;
-    return is_unchanged ? absl::OkStatus() : threads.status();
+    const bool has_stayed_blocked =
+        initial_counts.ok() && ReadBlockedThreads(parent.pid, calling_tid) == initial_counts;
+    return has_stayed_blocked || is_state_unchanged() ? absl::OkStatus() : threads.status();
   }
   FF_RETURN_IF_ERROR((*threads)->TraceCallerSyscalls());
   may_fork_.Notify();
   // A stopped daemon sends no notification.
   const TimePoint resume_time = deadline + kCaptureStepGrace;
   absl::Status status = (*threads)->StopOtherThreadsAtFork(
-      [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; });
+      [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; },
+      [&] {
+        if (!detaches_descriptors_) return true;
+        const DescriptorState state = ReadDescriptorState(parent.pid);
+        return state.has_readable_file || has_shared_memory(state);
+      });
+  if (!status.ok() && may_resume_.HasBeenNotified() && is_state_unchanged()) {
+    return absl::OkStatus();
+  }
   if (status.ok())
     may_resume_.WaitForNotificationWithTimeout(absl::FromChrono(resume_time - Clock::now()));
   if (Clock::now() < resume_time && (!status.ok() || may_resume_.HasBeenNotified())) return status;

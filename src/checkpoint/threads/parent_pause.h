@@ -9,17 +9,16 @@
 
 namespace flockfork {
 
-// For FF_FORK_CALLING_THREAD. The captured child shares its parent's shared memory, so the parent's
-// other threads are stopped from the fork(2) on until that memory has been copied. They cannot be
-// stopped earlier, because fork(2) takes locks that they may hold.
+// For FF_FORK_CALLING_THREAD. The captured child shares its parent's shared memory, file offsets
+// and pipes, so the parent's other threads are stopped from the fork(2) on until those have been
+// copied. They cannot be stopped earlier, because fork(2) takes locks that they may hold.
 class ParentPause {
  public:
-  // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2). Does
-  // nothing unless the parent has other threads and shared memory or an open unlinked file.
-  // `query_address` is the parent's Trampolines::query_address. With `ignores_semaphores`, which
-  // FF_FORK_DETACH_DESCRIPTORS sets, named semaphores do not count as shared memory.
+  // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2).
+  // `query_address` is the parent's Trampolines::query_address. With `detaches_descriptors`, only a
+  // readable file or shared memory other than named semaphores causes the stop.
   ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
-              bool ignores_semaphores, TimePoint deadline);
+              bool detaches_descriptors, TimePoint deadline);
   ParentPause(const ParentPause&) = delete;
   ~ParentPause() { ResumeThreads().IgnoreError(); }
 
@@ -30,6 +29,7 @@ class ParentPause {
   absl::Status TraceParent(const PeerIdentity& parent, pid_t calling_tid, TimePoint deadline);
 
   const uint64_t query_address_;
+  const bool detaches_descriptors_;
   absl::Notification may_fork_;
   absl::Notification may_resume_;
   absl::Status status_;

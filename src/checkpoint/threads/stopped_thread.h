@@ -14,7 +14,7 @@ class StoppedThread {
   // make a blocking system call fail with EINTR. NotFound: the thread has exited.
   static absl::StatusOr<StoppedThread> WaitForInterrupt(Tracee tracee, TimePoint deadline);
 
-  // If the stop has cut a write, send or receive short, makes the thread transfer the rest before
+  // If the stop has cut a write or a send short, makes the thread transfer the rest before
   // the call returns. `query_address` is Trampolines::query_address in its process `pid`.
   void ContinuePartialTransfer(pid_t pid, uint64_t query_address);
 
