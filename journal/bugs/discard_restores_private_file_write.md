@@ -7,7 +7,19 @@ Found by a model that read the code.
 **Cause.** The image has one version of each page.
 
 **Fix.** The layout lists the written pages in a new field, and an access to one after its discard fails the attempt
-with a message. Sending both versions would enlarge every image by its libraries' data. A nested fork does not know
-which pages were written, so its clones still get the bytes of its instant.
+with a message. Sending both versions would enlarge every image by its libraries' data.
 
-**Test.** `test_discard_never_restores_a_private_write_to_a_file`. It failed on the old code.
+**Second fix.** Testers (models) showed the remainders with `discarded_data_segment_fails_clone.sh`,
+`discarded_file_page_fails_clone.sh` and `nested_discard_restores_private_file_write.sh`.
+
+- The image now also holds the file's own bytes for up to 16 MiB of written pages of data files, in extents without an
+  address. A discard gives them the address. That costs a new field of the layout, and the transfer of those bytes. The
+  pager never collapses them, because the image file has the written bytes at that address.
+- A nested fork inherits the list of written pages. To find the clone's own writes, it compares the anonymous pages of
+  former file mappings with the host's image. Counting every such page as written would fail valid discards, since small
+  mappings are copies.
+
+The attempt still fails for a program's data segment, beyond 16 MiB, and in nested forks. No wrong answer is left.
+
+**Tests.** `tests/state/reverted_file_page.c` and `test_discard_never_restores_a_private_write_to_a_file`. Both failed on
+the old code.

@@ -88,6 +88,18 @@ void FrozenImage::AddMemory(ImageSource source, proto::MemoryExtent extent) {
   layout_.set_page_count(pages.GetEnd());
 }
 
+void FrozenImage::AddOriginalFilePages(ImageSource source, const proto::PageRun& written_pages) {
+  // They share no 2 MiB block with memory, whose huge pages they would delay.
+  const uint64_t alignment = layout_.original_file_extents().empty() ? kPagesPerHugePage : 1;
+  const PageRange pages{RoundUp(layout_.page_count(), alignment), written_pages.page_count()};
+  segments_.push_back({pages, std::move(source)});
+  proto::OriginalFileExtent& extent = *layout_.add_original_file_extents();
+  extent.set_first_page(pages.first_page);
+  extent.set_page_count(pages.page_count);
+  extent.set_written_first_page(written_pages.first_page());
+  layout_.set_page_count(pages.GetEnd());
+}
+
 google::protobuf::RepeatedPtrField<proto::PageRun> FrozenImage::TranslateRanges(
     std::span<const AddressRange> ranges) const {
   google::protobuf::RepeatedPtrField<proto::PageRun> runs;

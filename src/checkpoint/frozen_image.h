@@ -39,6 +39,9 @@ class FrozenImage : public PageSource {
   // Appends memory, in ascending order and after all files. `extent` lacks only its first page.
   void AddMemory(ImageSource source, proto::MemoryExtent extent);
 
+  // Appends the file's own bytes for `written_pages`, in ascending order and after all memory.
+  void AddOriginalFilePages(ImageSource source, const proto::PageRun& written_pages);
+
   // Returns the pages of the memory extents that hold `ranges`, which are sorted and aligned.
   google::protobuf::RepeatedPtrField<proto::PageRun> TranslateRanges(
       std::span<const AddressRange> ranges) const;

@@ -7,6 +7,7 @@
 #include "checkpoint/confinement/snapshot_checks.h"
 #include "checkpoint/memory/memory_layout.h"
 #include "checkpoint/memory/startup_pages.h"
+#include "checkpoint/memory/written_file_pages.h"
 #include "checkpoint/process_capture.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/futex_pages.h"
@@ -88,13 +89,11 @@ absl::Status ImageCapture::ReadRobustLists(std::vector<uint64_t> head_addresses)
 }
 
 absl::Status ImageCapture::CaptureUnfrozenState() {
-  InheritedMemory inherited;
   if (request_.describe_inherited_memory != nullptr) {
-    FF_ASSIGN_OR_RETURN(inherited, request_.describe_inherited_memory(hello_.marker_address));
+    FF_ASSIGN_OR_RETURN(inherited_, request_.describe_inherited_memory(hello_.marker_address));
   }
-  unfetched_ranges_ = RangeSet(std::move(inherited.unfetched_ranges));
-  inherited_file_ranges_ = RangeSet(std::move(inherited.file_ranges));
-  FF_RETURN_IF_ERROR(mappings_.CheckPagers(*probe_, inherited.userfaultfd));
+  unfetched_ranges_ = RangeSet(std::exchange(inherited_.unfetched_ranges, {}));
+  FF_RETURN_IF_ERROR(mappings_.CheckPagers(*probe_, std::exchange(inherited_.userfaultfd, {})));
   mappings_.AddSharedMappings(scratch_ranges_, memory_files_);
 
   const TimePoint copy_start = Clock::now();
@@ -168,7 +167,8 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
 absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
                                           const RangeSet& zero_ranges) {
   const std::vector<GuestMapping>& mappings = mappings_.GetMappings();
-  DescribeMemory(mappings, snapshot, zero_ranges, inherited_file_ranges_, *image_, descriptor_);
+  DescribeMemory(mappings, snapshot, zero_ranges, RangeSet(inherited_.file_ranges), *image_,
+                 descriptor_);
   image_->SetZeroBytes(scratch_ranges_.Subtract(zero_ranges));
   FF_RETURN_IF_ERROR(image_->CopySmallFiles());
   // A slow disk or file server must not make the fork time out.
@@ -182,14 +182,16 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   MoveThreadsToPortableInstructions(descriptor_);
   FF_RETURN_IF_ERROR(MoveSignalFramesToPortableInstructions(mappings, descriptor_, *snapshot));
 
+  FF_ASSIGN_OR_RETURN(const RangeSet written_ranges,
+                      FindWrittenFileRanges(mappings, *snapshot, inherited_));
+  FF_RETURN_IF_ERROR(AddOriginalFilePages(mappings, written_ranges.Subtract(zero_ranges), *image_));
+
   const auto translate = [&](const RangeSet& ranges) {
     return image_->TranslateRanges(ranges.Subtract(zero_ranges).GetRanges());
   };
   proto::ImageLayout& layout = *descriptor_.mutable_layout() = image_->GetLayout();
   *layout.mutable_prefetch_runs() =
       translate(AlignHints(request_.prefetch_ranges, Rounding::kOutward));
-  FF_ASSIGN_OR_RETURN(const RangeSet written_ranges,
-                      FindWrittenFileRanges(mappings, snapshot->GetPid()));
   *layout.mutable_written_file_runs() = translate(written_ranges);
   *layout.mutable_resume_runs() = translate(PredictResumeRanges(descriptor_));
   const RangeSet startup_ranges = PredictStartupRanges(mappings, descriptor_, *snapshot);

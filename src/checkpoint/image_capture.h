@@ -60,7 +60,7 @@ class ImageCapture {
   NamespaceCapture namespaces_;
   std::map<uint64_t, std::set<uint64_t>> robust_list_pages_;  // By the address of the head.
   RangeSet unfetched_ranges_;
-  RangeSet inherited_file_ranges_;
+  InheritedMemory inherited_;  // Without its unfetched ranges and its userfaultfd.
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_ = std::make_unique<FrozenImage>();
   std::shared_ptr<const PageOrigins> origins_;

@@ -174,19 +174,21 @@ int SearchModuleTexts(dl_phdr_info* module, size_t /*size*/, void* argument) {
 // or thread pool that explains the handler.
 bool MayReseedGenerator(void (*handler)()) {
   // Most modules import one of these for other purposes.
-  constexpr std::string_view kSeedSourceNames[] = {"getpid",
-                                                   "time",
-                                                   "gettimeofday",
-
-                                                   "getrandom",
-                                                   "getentropy",
-                                                   "srand",
-                                                   "srandom",
-                                                   "srand48",
-                                                   "_ZNSt6chrono3_V212system_clock3nowEv",
-
-                                                   "_ZNSt13random_device9_M_getvalEv"};
-  if (CallsImportedFunction(handler, kSeedSourceNames)) return true;
+  constexpr std::string_view kProcessIdNames[] = {"getpid"};
+  constexpr std::string_view kDateNames[] = {"time", "gettimeofday",
+                                             "_ZNSt6chrono3_V212system_clock3nowEv"};
+  constexpr std::string_view kClockNames[] = {"clock_gettime"};
+  constexpr std::string_view kRandomNames[] = {
+      "getrandom", "getentropy", "srand", "srandom", "srand48", "_ZNSt13random_device9_M_getvalEv"};
+  const bool reads_process_id = CallsImportedFunction(handler, kProcessIdNames);
+  const bool reads_date = CallsImportedFunction(handler, kDateNames);
+  // A library that reads only the ID or only a clock mostly caches it or keeps statistics.
+  if (CallsImportedFunction(handler, kRandomNames) ||
+      (IsInMainProgram(handler)
+           ? reads_process_id || reads_date
+           : reads_process_id && (reads_date || CallsImportedFunction(handler, kClockNames)))) {
+    return true;
+  }
   constexpr std::string_view kRuntimeTexts[] = {"jemalloc", "tcmalloc", "OMP_NUM_THREADS"};
   constexpr std::string_view kSeedTexts[] = {"/dev/urandom"};
   constexpr const char* kSeedFunctionNames[] = {"getrandom", "getentropy", "random_device", "srand",

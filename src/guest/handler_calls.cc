@@ -55,18 +55,24 @@ class CallSearch {
   bool SearchFunction(const char* address, int depth) const {
     const std::string_view function = FindFunction(address);
     if (function.empty()) return false;
-    if (const char* slot = FindStubSlot({address, function.end()})) return IsSlotOfName(slot);
+    if (const char* slot = FindStubSlot({address, function.end()})) return SearchSlot(slot, depth);
+    return SearchBody(address, depth);
+  }
+
+ private:
+  // NOLINTNEXTLINE(misc-no-recursion): `depth` limits it.
+  bool SearchBody(const char* address, int depth) const {
+    const std::string_view function = FindFunction(address);
     if (function.data() != address || depth < 0) return false;
     for (std::string_view code = function; !code.empty(); code.remove_prefix(1)) {
       const char* slot = DecodeBranch(code, kIndirectBranches);
       const char* target = DecodeBranch(code, kDirectBranches);
-      if (slot != nullptr && IsSlotOfName(slot)) return true;
+      if (slot != nullptr && SearchSlot(slot, depth - 1)) return true;
       if (target != nullptr && SearchFunction(target, depth - 1)) return true;
     }
     return false;
   }
 
- private:
   // Returns the code that the frame description of `address` covers, or none.
   std::string_view FindFunction(const char* address) const {
     constexpr size_t kSizeFieldOffset = 12;
@@ -103,7 +109,9 @@ class CallSearch {
                                                                    : address);
   }
 
-  bool IsSlotOfName(const char* slot) const {
+  // A library calls its own exported functions through such entries too.
+  // NOLINTNEXTLINE(misc-no-recursion): `depth` limits it.
+  bool SearchSlot(const char* slot, int depth) const {
     for (const auto& [table_tag, size_tag] :
          {std::pair{DT_JMPREL, DT_PLTRELSZ}, {DT_RELA, DT_RELASZ}}) {
       const std::span relocations(GetDynamicTable<Elf64_Rela>(table_tag),
@@ -112,6 +120,9 @@ class CallSearch {
           relocations, reinterpret_cast<uintptr_t>(slot) - module_.l_addr, &Elf64_Rela::r_offset);
       if (match == relocations.end()) continue;
       const Elf64_Sym& symbol = GetDynamicTable<Elf64_Sym>(DT_SYMTAB)[ELF64_R_SYM(match->r_info)];
+      if (symbol.st_shndx != SHN_UNDEF) {
+        return SearchBody(reinterpret_cast<const char*>(module_.l_addr + symbol.st_value), depth);
+      }
       return std::ranges::count(
                  names_, std::string_view(GetDynamicTable<char>(DT_STRTAB) + symbol.st_name)) > 0;
     }
@@ -126,10 +137,15 @@ class CallSearch {
 
 }  // namespace
 
+bool IsInMainProgram(void (*function)()) {
+  dl_find_object module{};
+  return _dl_find_object(reinterpret_cast<void*>(function), &module) == 0 &&
+         module.dlfo_link_map->l_prev == nullptr;
+}
+
 bool CallsImportedFunction(void (*function)(), std::span<const std::string_view> names) {
   dl_find_object module{};
   if (_dl_find_object(reinterpret_cast<void*>(function), &module) != 0) return false;
-  if (module.dlfo_link_map->l_prev != nullptr) return false;
   const auto* header = static_cast<const UnwindHeader*>(module.dlfo_eh_frame);
   if (header == nullptr || !std::ranges::equal(header->prefix, kUnwindHeaderPrefix)) return false;
   return CallSearch(*module.dlfo_link_map, *header, names)

@@ -89,14 +89,6 @@ int SendRangeRequest(const ff_cluster& clone, guest_protocol::Operation operatio
   return error != 0 ? error : connection.ReceiveReply(Deadline());
 }
 
-// A clone's paged shared memory is sealed against MADV_REMOVE.
-void ZeroSealedPages(AddressRange pages) {
-  if (const ff_cluster* clone = GetCloneHandle()) {
-    SendRangeRequest(*clone, guest_protocol::Operation::kZeroUnfetchedPages, pages);
-  }
-  ZeroBytes(pages);
-}
-
 // Zeroes whole pages by dropping them where that yields zeros, and by writing elsewhere.
 void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is log2(page count).
   if (pages.size_bytes == 0) return;
@@ -105,8 +97,8 @@ void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is
   };
   // Only private anonymous memory accepts MADV_FREE, and only shared memory MADV_REMOVE.
   if ((advise(MADV_FREE) && advise(MADV_DONTNEED)) || advise(MADV_REMOVE)) return;
-  // EPERM comes from a clone's paged shared memory, every part of which would fail alike.
-  if (errno == EPERM) return ZeroSealedPages(pages);
+  // EPERM comes from sealed shared memory, every part of which would fail alike.
+  if (errno == EPERM) return ZeroBytes(pages);
   if (pages.size_bytes == kPageSize) return ZeroBytes(pages);
   // The range may span mappings of several kinds.
   const uint64_t half_bytes = RoundDown(pages.size_bytes / 2, kPageSize);
@@ -146,6 +138,13 @@ void ZeroClonePages(AddressRange pages) {
 }
 
 }  // namespace
+
+void ZeroSealedPages(AddressRange pages) {
+  if (const ff_cluster* clone = GetCloneHandle()) {
+    SendRangeRequest(*clone, guest_protocol::Operation::kZeroUnfetchedPages, pages);
+  }
+  ZeroBytes(pages);
+}
 
 bool ForkHints::RangeArray::Append(AddressRange range) {
   if (range.size_bytes == 0) return true;

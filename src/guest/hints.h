@@ -7,6 +7,9 @@
 
 namespace flockfork::guest {
 
+// Zeroes writable pages of a clone's paged shared memory, which is sealed against MADV_REMOVE.
+void ZeroSealedPages(AddressRange pages);
+
 // The ranges of ff_mark_scratch and ff_prefetch_memory that one ff_fork call consumes.
 class ForkHints {
  public:

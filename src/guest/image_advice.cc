@@ -14,6 +14,7 @@
 #include <cstring>
 
 #include "base/image_mapping.h"
+#include "guest/hints.h"
 #include "guest/own_mappings.h"
 #include "process/guard_advice.h"
 
@@ -129,6 +130,23 @@ int WipeOnFork(AddressRange range) {
   return AdviseKernel(range, MADV_WIPEONFORK);
 }
 
+// Like the kernel, handles the mappings in order, and reports a hole only at the end.
+int RemovePages(AddressRange range) {
+  uint64_t unmapped_bytes = range.size_bytes;
+  for (MappingPart part; FindMappingPart(range, /*reads_flags=*/false, part);) {
+    if (AdviseKernel(part.range, MADV_REMOVE) != 0) {
+      if (errno != EPERM || !part.maps_inherited_object || (part.protection & PROT_WRITE) == 0) {
+        return -1;
+      }
+      guest::ZeroSealedPages(part.range);
+    }
+    unmapped_bytes -= part.range.size_bytes;
+    range = {part.range.GetEnd(), range.GetEnd() - part.range.GetEnd()};
+  }
+  errno = ENOMEM;
+  return unmapped_bytes == 0 ? 0 : -1;
+}
+
 }  // namespace
 }  // namespace flockfork
 
@@ -141,6 +159,9 @@ extern "C" [[gnu::visibility("default")]] int madvise(void* address, size_t size
   // A guard discards its pages without a userfaultfd event. This raises one and keeps the guard.
   if (result == 0 && advice == flockfork::kAdviceGuardInstall) {
     flockfork::AdviseKernel(range, MADV_DONTNEED);
+  }
+  if (result != 0 && errno == EPERM && advice == MADV_REMOVE) {
+    return flockfork::RemovePages({range.address, flockfork::RoundUp(size_bytes, kPageSize)});
   }
   if (result == 0 || errno != EINVAL || (advice != MADV_FREE && advice != MADV_WIPEONFORK) ||
       range.address % kPageSize != 0 || size_bytes > flockfork::kUserAddressLimit) {

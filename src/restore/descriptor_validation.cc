@@ -84,6 +84,15 @@ absl::StatusOr<RangeSet> ValidateLayout(const proto::ImageLayout& layout) {
   }
   FF_RETURN_IF_ERROR(ValidateRuns(layout.zero_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.written_file_runs(), layout, memory_pages));
+  FF_RETURN_IF_ERROR(CollectPages(layout.original_file_extents(), layout).status());
+  const RangeSet other_pages = memory_pages.Unite(file_pages);
+  for (uint64_t written_end = 0; const auto& extent : layout.original_file_extents()) {
+    const uint64_t written_page = extent.written_first_page();
+    FF_REQUIRE(written_page >= written_end && written_page < layout.page_count());
+    FF_REQUIRE(IsCovered(memory_pages, {written_page, extent.page_count()}));
+    FF_REQUIRE(extent.first_page() >= other_pages.GetRanges().back().GetEnd());
+    written_end = written_page + extent.page_count();
+  }
   FF_RETURN_IF_ERROR(ValidateRuns(layout.prefetch_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.resume_runs(), layout, memory_pages));
   FF_RETURN_IF_ERROR(ValidateRuns(layout.constant_startup_runs(), layout, memory_pages));

@@ -29,8 +29,9 @@ static void verify(void) {
   EXPECT(has_pattern(get_part(kProtected), kCheckedSize, 20));
   EXPECT(madvise(memory, (size_t)2 * kPartSize, MADV_DONTNEED) == 0);
   EXPECT(has_pattern(get_part(kWritten), kCheckedSize, 21) && is_intact(kDiscarded));
-  EXPECT(madvise(get_part(kRemoved), kPartSize, MADV_REMOVE) == -1 && errno == EPERM);
-  EXPECT(is_intact(kRemoved));
+  char* removed_part = get_part(kRemoved) + kCheckedSize;
+  EXPECT(removed_part[0] != 0 && madvise(removed_part, kPartSize - kCheckedSize, MADV_REMOVE) == 0);
+  EXPECT(is_intact(kRemoved) && is_zero(removed_part, kPartSize - kCheckedSize));
 
   const pid_t pid = fork();
   verify_contended_part();

@@ -1,7 +1,6 @@
 """Runs the state programs on a pool. Each verifies one kind of state in its parent and clones."""
 
 import re
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -23,12 +22,12 @@ PROGRAMS_WITH_OWN_TEST = {
     "fork_handlers",
     "mapped_writers",
     "moved_shared_memory",
+    "nested_reverted_page",
     "paged_shared_memory",
     "random_generators",
     "refused_state",
     "remote_files",
     "reopened_file",
-    "reverted_file_page",
     "shrinking_move",
     "sparse_table",
     "standard_streams",
@@ -186,9 +185,9 @@ def test_collapse_into_huge_pages_keeps_unfetched_pages(create_pool, tmp_path):
         run_program(pool, tmp_path, name)
 
 
-def test_discard_never_restores_a_private_write_to_a_file(shared_pool, tmp_path):
-    reason = run_program(shared_pool, tmp_path, "reverted_file_page")
-    assert "discarded a file page that the parent had written" in reason
+@pytest.mark.parametrize("writer", ["parent", "clone"])
+def test_discard_never_restores_a_private_write_to_a_file(shared_pool, tmp_path, writer):
+    run_program(shared_pool, tmp_path, "nested_reverted_page", writer)
 
 
 def test_discard_fetches_no_shared_memory(create_pool, tmp_path):
@@ -279,12 +278,6 @@ def test_parent_continues_while_its_daemon_is_stopped(create_pool, tmp_path, thr
     pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
     daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
     run_program(pool, tmp_path, "stopped_daemon", daemon_pids["host0"], threads)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see the known issues in README.md")
-def test_uncounted_migrations_hide_no_changed_page():
-    options = ["--gtest_also_run_disabled_tests", "--gtest_filter=*MovesAreNotYetCounted"]
-    assert subprocess.run([BUILD_DIRECTORY / "tests" / "delta_test", *options]).returncode == 0
 
 
 @pytest.mark.emulated_only

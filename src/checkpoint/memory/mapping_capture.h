@@ -30,6 +30,10 @@ struct GuestMapping : ProcMapping {
 
   // Returns the part of the mapping that can be accessed, which ends with its file.
   AddressRange GetBackedRange() const;
+  // The kernel backs MAP_ANONYMOUS | MAP_HUGETLB with a file, but a discard there gives zeros.
+  bool HasFileContents() const {
+    return file != nullptr && (is_shared || name != "/anon_hugepage (deleted)");
+  }
   // MADV_WIPEONFORK or MAP_DROPPABLE.
   bool IsWipedOnFork() const { return HasFlag("wf"); }
 };

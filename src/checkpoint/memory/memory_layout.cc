@@ -25,16 +25,10 @@ constexpr uint64_t kMinHoleBytes = uint64_t{1} << 30;
 constexpr std::pair<const char*, int> kAdviceByFlag[] = {
     {"dc", MADV_DONTFORK}, {"dd", MADV_DONTDUMP}, {"nh", MADV_NOHUGEPAGE}, {"wf", MADV_WIPEONFORK}};
 
-// The kernel backs MAP_ANONYMOUS | MAP_HUGETLB with a file, but a discard there gives zeros.
-bool HasFileContents(const GuestMapping& mapping) {
-  return mapping.file != nullptr &&
-         (mapping.is_shared || mapping.name != "/anon_hugepage (deleted)");
-}
-
 // Whether a clone gets private memory in place of a file for `mapping`. In a guest that is itself a
 // clone, such memory is registered with kFileMappingRegisterMode.
 bool NeedsFileSubstitute(const GuestMapping& mapping) {
-  if (!HasFileContents(mapping)) return mapping.is_paged_by_flockfork && mapping.HasFlag("uw");
+  if (!mapping.HasFileContents()) return mapping.is_paged_by_flockfork && mapping.HasFlag("uw");
   return !mapping.memory_file_index && !mapping.is_writable_object;
 }
 
@@ -155,19 +149,6 @@ absl::StatusOr<RangeSet> DescribeGuardRegions(std::span<const GuestMapping> mapp
   return guard_ranges;
 }
 
-absl::StatusOr<RangeSet> FindWrittenFileRanges(std::span<const GuestMapping> mappings,
-                                               pid_t snapshot_pid) {
-  FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(snapshot_pid));
-  std::vector<AddressRange> written_ranges;
-  for (const GuestMapping& mapping : mappings) {
-    if (mapping.is_shared || !HasFileContents(mapping)) continue;
-    FF_ASSIGN_OR_RETURN(const auto ranges,
-                        page_map.FindPopulatedRanges(mapping.range, PageFilter::kAnonymous));
-    std::ranges::copy(ranges, std::back_inserter(written_ranges));
-  }
-  return RangeSet(std::move(written_ranges));
-}
-
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings) {
   std::vector<AddressRange> ranges;
   for (const GuestMapping& mapping : mappings) {
@@ -203,7 +184,7 @@ void DescribeMemory(std::span<const GuestMapping> mappings,
       proto::MemoryExtent extent;
       extent.set_address(range.address);
       extent.set_page_count(range.size_bytes / kPageSize);
-      extent.set_is_file_backed(HasFileContents(mapping) || NeedsFileSubstitute(mapping));
+      extent.set_is_file_backed(mapping.HasFileContents() || NeedsFileSubstitute(mapping));
       if (mapping.is_writable_object) {
         extent.set_shared_file_offset(GetPagedSharedFileOffset(mapping.range.address) +
                                       range.address - mapping.range.address);

@@ -18,10 +18,6 @@ absl::StatusOr<RangeSet> FindUntouchedRanges(std::span<const GuestMapping> mappi
 absl::StatusOr<RangeSet> DescribeGuardRegions(std::span<const GuestMapping> mappings,
                                               pid_t snapshot_pid, proto::Descriptor& descriptor);
 
-// Returns the pages of private file mappings that the guest has written.
-absl::StatusOr<RangeSet> FindWrittenFileRanges(std::span<const GuestMapping> mappings,
-                                               pid_t snapshot_pid);
-
 // Returns the memory that fork(2) would zero in a child.
 RangeSet FindWipedRanges(std::span<const GuestMapping> mappings);
 

@@ -208,8 +208,8 @@ std::vector<Region> AddressSpace::ApplyEvent(const uffd_msg& message, Messages& 
   return {};
 }
 
-// The image has the file's bytes only where the parent has not written. A fault on a blank page of
-// a file mapping fails the attempt.
+// A page that the parent has written becomes blank, unless an original file extent has its bytes. A
+// fault on a blank page of a file mapping fails the attempt.
 void AddressSpace::DiscardFilePages(const Region& region) {
   installed_pages_.Erase(region.GetPages());
   const auto& runs = image_.GetLayout().written_file_runs();
@@ -218,6 +218,16 @@ void AddressSpace::DiscardFilePages(const Region& region) {
   });
   for (; run != runs.end() && run->first_page() < region.GetPages().GetEnd(); ++run) {
     tracker_.Wipe(region.ClipToPages({run->first_page(), run->page_count()}).range);
+  }
+  const auto& extents = image_.GetLayout().original_file_extents();
+  auto extent = std::partition_point(extents.begin(), extents.end(), [&](const auto& other) {
+    return other.written_first_page() + other.page_count() <= region.first_page;
+  });
+  for (; extent != extents.end() && extent->written_first_page() < region.GetPages().GetEnd();
+       ++extent) {
+    Region part = region.ClipToPages({extent->written_first_page(), extent->page_count()});
+    part.first_page += extent->first_page() - extent->written_first_page();
+    tracker_.ReplaceRegions(part);
   }
 }
 
@@ -322,6 +332,11 @@ AddressSpace::Outcome AddressSpace::InstallPages(ConstPageSpan pages) {
 
 std::pair<AddressSpace::Outcome, int> AddressSpace::CollapseBlock(PageRange block,
                                                                   const CloneHandle& clone) {
+  // At the address of an original file extent, the image file has the written bytes.
+  if (const auto& extents = image_.GetLayout().original_file_extents();
+      !extents.empty() && block.GetEnd() > extents[0].first_page()) {
+    return {Outcome::kNotRegistered, 0};
+  }
   uint64_t address = 0;
   {
     const absl::ReaderMutexLock lock(&mutex_);

@@ -102,10 +102,10 @@ std::vector<Region> MappingTracker::HandleDiscard(AddressRange range) {
   return ambiguous_regions;
 }
 
-void MappingTracker::Wipe(AddressRange range) {
+void MappingTracker::ReplaceRegions(const Region& replacement) {
   for (RegionTable& layer : layers_) {
-    for (const Region& region : layer.FindByAddress(range)) {
-      layer.AssignRegion({.range = region.range});
+    for (const Region& region : layer.FindByAddress(replacement.range)) {
+      layer.AssignRegion(replacement.ClipToAddresses(region.range));
     }
   }
 }

@@ -40,7 +40,9 @@ class MappingTracker {
                                                     const ShrinkingMoves& moves);
 
   // Turns `range` into zeros whatever its kind, as MADV_WIPEONFORK does in a child.
-  void Wipe(AddressRange range);
+  void Wipe(AddressRange range) { ReplaceRegions({.range = range}); }
+  // Gives the tracked addresses within `replacement` its kind and its pages.
+  void ReplaceRegions(const Region& replacement);
   // Removes `range`, as MADV_DONTFORK does in a child.
   void Remove(AddressRange range);
   // Makes `range` a region of Region::Kind::kUnknown.

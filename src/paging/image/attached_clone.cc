@@ -87,14 +87,31 @@ absl::StatusOr<InheritedMemory> AttachedClone::DescribeProcess(uint64_t marker_a
   if (!memory.userfaultfd.IsValid()) return MakeErrnoError("duplicating a userfaultfd failed");
   // A nested fork must not take these for untouched memory.
   memory.unfetched_ranges = address_space->FindUnknownRanges();
+  RegionTable file_regions;
   // A settled address space has one layer, whose regions are in order.
   for (const Region& region : address_space->FindImageRegions({0, kAddressLimit})) {
-    if (region.kind == Region::Kind::kFile) memory.file_ranges.push_back(region.range);
+    if (region.kind == Region::Kind::kFile) {
+      memory.file_ranges.push_back(region.range);
+      file_regions.AssignRegion(region);
+    }
     VisitRuns(
         region.GetPages(), [&](PageIndex page) { return image_->GetIndex().IsData(page); },
         [&](PageRange run) { memory.unfetched_ranges.push_back(region.ClipToPages(run).range); });
   }
   std::ranges::sort(memory.unfetched_ranges, {}, &AddressRange::address);
+  for (const proto::PageRun& run : image_->GetIndex().GetLayout().written_file_runs()) {
+    for (const Region& region : file_regions.FindByPage({run.first_page(), run.page_count()})) {
+      memory.written_file_ranges.push_back(region.range);
+    }
+  }
+  std::ranges::sort(memory.written_file_ranges, {}, &AddressRange::address);
+  memory.read_file_page = [weak_image = std::weak_ptr(image_), regions = std::move(file_regions)](
+                              uint64_t address, std::span<std::byte> destination) {
+    const std::shared_ptr<ReceivedImage> image = weak_image.lock();
+    const std::vector<Region> parts = regions.FindByAddress({address, kPageSize});
+    return image != nullptr && !parts.empty() &&
+           image->ReadPresentPage(parts.front().first_page, destination);
+  };
   return memory;
 }
 

@@ -30,6 +30,9 @@ ImageIndex::ImageIndex(proto::ImageLayout layout)
     data_pages_.Insert(range);
     file_pages_.Insert(range);
   }
+  for (const PageRange range : ConvertRuns(layout_.original_file_extents())) {
+    data_pages_.Insert(range);
+  }
   for (const PageRange range : ConvertRuns(layout_.zero_runs())) data_pages_.Erase(range);
   for (const PageRange range : ConvertRuns(layout_.standby_excluded_runs())) {
     excluded_pages_.Insert(range);

@@ -1,16 +1,15 @@
 #!/bin/bash
-# Defect: the attempt fails at an access to a page of a private file mapping that the parent wrote and the clone discarded.
+# Defect: the attempt fails at an access to a page of the program's data segment that the parent wrote and the clone discarded.
 # Expected: the clone reads the file's byte. The control does not write.
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
 #include "state.h"
+static _Alignas(kPageSize) char memory[kPageSize] = {7};
 int main(void) {
-  write_pattern_file("input", kPageSize, 1);
-  char* memory = map_memory(kPageSize, MAP_PRIVATE, open("input", O_RDONLY));
   if (!getenv("CONTROL")) memory[0] = 0;
   ff_cluster* cluster;
-  if (fork_clones(1, &cluster) > 0) _exit(madvise(memory, kPageSize, MADV_DONTNEED) || !has_pattern(memory, 1, 1));
+  if (fork_clones(1, &cluster) > 0) _exit(madvise(memory, kPageSize, MADV_DONTNEED) || memory[0] != 7);
   printf("%d\n", ff_join_clones(cluster, -1));
 }
 C
