@@ -8,12 +8,16 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "base/status.h"
 
 namespace flockfork {
 namespace {
 
+// A child of the previous daemon holds that daemon's socket until it calls execve(2) or exits.
+constexpr Duration kBindTimeout = 5s;
+constexpr Duration kBindRetryInterval = 20ms;
 // The kernel doubles these, and uses the memory only while datagrams are queued.
 constexpr int kReceiveBufferBytes = 24 << 20;
 constexpr int kSendBufferBytes = 8 << 20;
@@ -75,8 +79,12 @@ absl::StatusOr<UdpSocket> UdpSocket::CreateSocket(Endpoint endpoint, bool is_add
   FF_RETURN_IF_ERROR(SetOption(fd, SOL_UDP, UDP_GRO, 1));
   FF_RETURN_IF_ERROR(SetOption(fd, IPPROTO_IP, IP_MULTICAST_ALL, 0));
   const sockaddr_in address = ToSocketAddress(endpoint);
-  if (bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return MakeErrnoError("binding the page socket to %s failed", FormatEndpoint(endpoint));
+  const TimePoint deadline = Clock::now() + kBindTimeout;
+  while (bind(fd, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    if (errno != EADDRINUSE || is_address_shared || Clock::now() >= deadline) {
+      return MakeErrnoError("binding the page socket to %s failed", FormatEndpoint(endpoint));
+    }
+    std::this_thread::sleep_for(kBindRetryInterval);
   }
   return UdpSocket(std::move(owned_fd));
 }
