@@ -1,5 +1,7 @@
 #include <arpa/inet.h>
 
+#include <csignal>
+
 #include "base/fd_wait.h"
 #include "base/unique_fd.h"
 #include "deployment/certificates.h"
@@ -43,6 +45,20 @@ absl::Status CheckReachable(const EtcdEndpoint& endpoint) {
   return absl::ErrnoToStatus(error, "cannot connect");
 }
 
+// A member refuses a certificate that is valid by itself, but from another authority.
+absl::Status CheckEtcdAcceptsCertificate(const DaemonConfig::Tls& tls,
+                                         const EtcdEndpoint& endpoint) {
+  constexpr int kMaxTryCount = 3;
+  std::signal(SIGPIPE, SIG_IGN);
+  FF_ASSIGN_OR_RETURN(const MemberHttps https, MemberHttps::Create(tls));
+  absl::Status status;
+  for (int try_count = 0; try_count < kMaxTryCount; ++try_count) {
+    status = https.FetchBody(endpoint, "/version").status();
+    if (status.ok()) break;
+  }
+  return status;
+}
+
 absl::Status CheckFreeDiskSpace(const DaemonConfig& config) {
   std::filesystem::path directory = config.data_directory;
   while (!std::filesystem::exists(directory)) directory = directory.parent_path();
@@ -84,6 +100,13 @@ std::vector<Diagnosis> DiagnoseDeployment(const DaemonConfig& config) {
   for (const std::string& endpoint : config.etcd_endpoints) {
     diagnoses.push_back({"etcd member " + endpoint, CheckReachable(*ParseEtcdEndpoint(endpoint)),
                          "Start flockfork-store.service on that host, and open its TCP port."});
+    if (!diagnoses.back().status.ok() || !VerifyCertificate(config.tls, /*time_from_now=*/0s).ok())
+      continue;
+    diagnoses.back() = {
+        "etcd member " + endpoint,
+        CheckEtcdAcceptsCertificate(config.tls, *ParseEtcdEndpoint(endpoint)),
+        "Start a majority of the members, with certificates of one authority. After a change of "
+        "ca.crt, restart flockfork-store and flockforkd on all hosts."};
   }
   if (config.requires_slurm_allocation) {
     diagnoses.push_back({"Slurm node " + config.host_name, CheckIsSlurmNode(config.host_name),

@@ -90,6 +90,11 @@ def test_doctor_names_each_failure_and_its_remedy(create_pool, tmp_path):
     assert "host.crt does not verify against" in broken.stdout
     assert "cannot connect: Connection refused\n         Start flockfork-store" in broken.stdout
 
+    issue_files(pool, tmp_path, "foreign=192.0.2.1")
+    for name in ("host.crt", "host.key"):
+        shutil.copy(tmp_path / "foreign" / name, pool.directory / "host0")
+    assert "TLS handshake with" in run_doctor(pool, "host0").stdout
+
 
 def test_doctor_reports_missing_privileges(cli):
     command = ["setpriv", "--bounding-set=-sys_ptrace", FLOCKFORK_PATH, "doctor"]
