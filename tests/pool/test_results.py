@@ -143,6 +143,30 @@ def test_result_leaves_min_free_disk_mib_free(create_pool):
     assert "min_free_disk_mib is 8" in pool.run_command("logs", fork_id).stdout
 
 
+UNORDERED_READER = """
+import flockfork
+with flockfork.fork(2, timeout=60) as cluster:
+    if cluster.is_clone:
+        cluster.commit_result(b"result")
+for offset in (5, 1, 3, 0, 4, 2):
+    cluster.read_result(1, offset, 1)
+for offset in (5, 1, 3, 0, 4):
+    cluster.read_result(2, offset, 1)
+print(cluster.fork_id)
+cluster.close()
+"""
+
+
+def test_reads_in_any_order_collect_a_result(shared_pool):
+    parent = shared_pool.run_command("run", "--", sys.executable, "-c", UNORDERED_READER)
+
+    def list_collected_ids():
+        members = shared_pool.read_json("inspect", parent.stdout.strip())["members"]
+        return [member["clone_id"] for member in members if member["result"]["is_collected"]]
+
+    assert wait_until(list_collected_ids) == [1]
+
+
 def test_retention_removes_a_fork_only_after_its_results_are_collected(create_pool, tmp_path):
     pool = create_pool(2, settings={"retention.max_age_seconds": 1})
     uncollected_id = run_fork(pool, 1, 1)

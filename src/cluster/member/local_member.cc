@@ -17,6 +17,7 @@ namespace {
 
 // A read holds a chunk in its message, encoded and decoded.
 constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
+constexpr size_t kMaxReadRangeCount = 1024;  // Of one result. It bounds the daemon's memory.
 constexpr Duration kCommitRetryDelay = 200ms;
 
 // The list of an elastic fork can have grown before its last known clone ended.
@@ -195,10 +196,15 @@ void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& 
                                   uint64_t offset, size_t size_bytes) {
   if (identity_.member_id != kParentId || result.is_collected()) return;
   const absl::MutexLock lock(&collection_mutex_);
-  uint64_t& prefix_bytes = read_prefix_bytes_[clone_id];
-  if (offset > prefix_bytes) return;
-  prefix_bytes = std::max(prefix_bytes, offset + size_bytes);
-  if (prefix_bytes >= result.size_bytes()) read_clone_ids_.insert(clone_id);
+  std::map<uint64_t, uint64_t>& ranges = read_ranges_[clone_id];
+  uint64_t end = offset + size_bytes;
+  for (const auto next = ranges.upper_bound(end);
+       next != ranges.begin() && std::prev(next)->second >= offset; ranges.erase(std::prev(next))) {
+    offset = std::min(offset, std::prev(next)->first);
+    end = std::max(end, std::prev(next)->second);
+  }
+  if (offset == 0 || ranges.size() < kMaxReadRangeCount) ranges[offset] = end;
+  if (offset == 0 && end >= result.size_bytes()) read_clone_ids_.insert(clone_id);
 }
 
 absl::Status LocalMember::RecordReadResults() {

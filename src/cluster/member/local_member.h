@@ -82,8 +82,8 @@ class LocalMember {
   std::stop_source commit_stop_source_;
 
   absl::Mutex collection_mutex_;
-  std::map<uint32_t, uint64_t> read_prefix_bytes_
-      ABSL_GUARDED_BY(collection_mutex_);                                 // By clone ID.
+  // By clone ID: the end of each range that has been read, by its offset. No two ranges touch.
+  std::map<uint32_t, std::map<uint64_t, uint64_t>> read_ranges_ ABSL_GUARDED_BY(collection_mutex_);
   std::set<uint32_t> read_clone_ids_ ABSL_GUARDED_BY(collection_mutex_);  // Not yet recorded.
 };
 
