@@ -8,6 +8,7 @@
 
 #include "admin/replica_repair.h"
 #include "base/random.h"
+#include "results/clone_log.h"
 #include "results/replica_file.h"
 #include "store/fork_store.h"
 
@@ -106,6 +107,9 @@ absl::Status DiskAudit::RecoverQuarantinedResults() {
     for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
       directory_.RecoverQuarantinedFile(
           fork_id, GetReplicaFileName(clone_id, state.members[clone_id].result().digest()));
+      for (uint32_t attempt = 1; attempt <= state.members[clone_id].attempt(); ++attempt) {
+        directory_.RecoverQuarantinedFile(fork_id, GetLogFileName(clone_id, attempt));
+      }
     }
   }
   return absl::OkStatus();

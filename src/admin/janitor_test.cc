@@ -6,6 +6,7 @@
 #include "admin/replica_repair.h"
 #include "admin/retention.h"
 #include "admin/testing/admin_fixture.h"
+#include "base/text_file.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/host_catalog.h"
@@ -326,8 +327,10 @@ TEST_F(JanitorTest, AuditRecoversAQuarantinedReplicaOnAHostThatTheLedgerDoesNotL
   const proto::ResultRecord record = CommitResult();
   fs::create_directory(GetDataPath(3) / "quarantine");
   fs::rename(GetDataPath(1) / "forks/f", GetDataPath(3) / "quarantine/f");
+  ASSERT_OK(WriteTextFile(GetDataPath(3) / "quarantine/f/log-1-1", "text"));
   fs::remove(GetReplicaPath(2, record));
   ASSERT_OK(AuditDisk(3));
+  EXPECT_TRUE(fs::exists(GetDataPath(3) / "forks/f/log-1-1"));
   EXPECT_TRUE(ReadResult(0, ReadResultRecord()).value_or("") == text_);
 }
 

@@ -31,10 +31,6 @@ OpenLogs& GetOpenLogs() {
   return open_logs;
 }
 
-std::string GetLogFileName(uint32_t clone_id, uint32_t attempt) {
-  return absl::StrCat("log-", clone_id, "-", attempt);
-}
-
 void KeepLastBytes(std::string& text, size_t size_bytes) {
   text.erase(0, text.size() - std::min(text.size(), size_bytes));
 }
@@ -169,6 +165,10 @@ void CloneLog::CopyPendingOutput() {
 
 absl::Status CloneLog::WriteAfterHead(std::string_view text) const {
   return WriteFullyAt(file_.GetFd(), head_bytes_, std::as_bytes(std::span(text)));
+}
+
+std::string GetLogFileName(uint32_t clone_id, uint32_t attempt) {
+  return absl::StrCat("log-", clone_id, "-", attempt);
 }
 
 absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,

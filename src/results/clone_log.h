@@ -60,4 +60,6 @@ class CloneLog {
 absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,
                                  uint32_t clone_id, uint32_t attempt);
 
+std::string GetLogFileName(uint32_t clone_id, uint32_t attempt);
+
 }  // namespace flockfork

@@ -1,0 +1,11 @@
+# Logs stayed in quarantine after a second restore
+
+**Found by.** A tester (a model), area `upgrades`, by reading.
+
+**Symptom.** After a restore from an old backup and then from a newer one, a fork's results returned, and its logs did not.
+
+**Cause.** The audit recovered only replicas.
+
+**Fix.** It also recovers the log of each recorded attempt.
+
+**Test.** `AuditRecoversAQuarantinedReplicaOnAHostThatTheLedgerDoesNotList`. It was not run on the old code.
