@@ -1,6 +1,7 @@
 #include "local/pool_lifecycle.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -125,7 +126,11 @@ absl::Status StartLocalPool(const std::filesystem::path& directory,
   const PoolLayout layout(directory, options.host_count);
   FF_RETURN_IF_ERROR(PrepareDirectory(layout));
 
-  absl::Cleanup remove_pool = [&] { RemovePool(layout).IgnoreError(); };
+  absl::Cleanup remove_pool = [&] {
+    // This process shares the mount namespace of the supervisor.
+    for (const Node& host : layout.GetHosts()) umount2(host.GetDataDirectory().c_str(), MNT_DETACH);
+    RemovePool(layout).IgnoreError();
+  };
   FF_RETURN_IF_ERROR(layout.Save());
   FF_RETURN_IF_ERROR(WriteNodeFiles(layout, options));
   FF_RETURN_IF_ERROR(StartNetwork(layout, options));

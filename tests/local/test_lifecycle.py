@@ -95,6 +95,7 @@ def test_up_refuses_a_running_pool_and_replaces_a_crashed_one(create_pool):
         (["--set", "cache.size=1"], "unknown key cache.size"),
         (["--set", "transport.fan_out=flood"], "transport.fan_out must be one of"),
         (["--set", "runtime_directory=/dev/null/run"], "host0 has exited; its log ends with"),
+        (["--disk-mib=16", "--set=runtime_directory=/dev/null/run"], "host0 has exited"),
         (["--loss-percent", "101"], "--loss-percent"),
         (["--link-mbit", "nan"], "--link-mbit"),
         (["--mtu", "576"], "--mtu"),
