@@ -19,8 +19,8 @@ A reviewer (a model) showed two cases that the first version never detected, bec
 has succeeded only on the damaged member. The check now compares the revisions of linearizable reads first, and omits an equal revision from
 the request. `test_running_member_with_a_changed_value_stops` failed on the first version.
 
-**Remaining.** Until the check, the member answers with the damaged record, and can confirm a write that the others refuse: `damaged_member_answers_until_hash_check`.
-Preventing that needs each read to go to two members. The cost of the fix is a scan of the database for each check.
+**Remaining.** Until the check, the member answers with the damaged record, and can confirm a write that the others refuse: see
+`damaged_member_answers_until_hash_check.md`. The cost of the fix is a scan of the database for each check.
 
 **Test.** The first case of `test_member_with_a_changed_value_is_replaced`. It failed on the old code.
 

@@ -28,4 +28,16 @@ sent under 1.1 images. A server with ten times the link rate and 16 TCP connecti
 Such a queue holds less than the smallest frame, and the server kept removing members and changing its fan-out.
 64 relays on 30 Mbit/s with queues of 64 KB also still overflow: 66 images in 12 s, unfinished.
 
+A second attempt needed no delay signal. It lowered the rate if repairs exceeded new data and most members still lacked data from before the last 500 ms.
+
+| Version | 2 Mbit/s, multicast | 2 Mbit/s, relay, limit 60 s | 64 relays, limit 20 s |
+|---|---|---|---|
+| Unchanged | 13.8 images, 2.2 wire times | The table above | Unfinished |
+| The best member's rate, if most datagrams arrive nowhere | 13.3 images, 3.1 | Not measured | 25.6 images, unfinished |
+| Otherwise also half of the sent rate | 11.0 images, 2.7 | 14.4 images, unfinished | 8.3 images, unfinished |
+| Also a minimum of 0.5 Mbit/s | 6.4 images, 3.6 | 7.4 images, unfinished | 8.2 images, unfinished |
+
+It was undone: the server sent less, but the clones finished later or not at all. On 2 Mbit/s the server removed members 100 to 200 times. With 64 relays,
+84% of the received bytes were duplicates, probably because a repair that two members request is relayed to all.
+
 **Test.** `OverloadTest.FaultRepliesAloneLowerTheRateOnASaturatedLink`. Its scenario is the first row.

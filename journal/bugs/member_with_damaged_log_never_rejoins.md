@@ -15,3 +15,5 @@ commit without it. Cost: a member that was killed three times while it waited fo
 `test_member_with_a_changed_value_is_replaced`. Both failed on the old code.
 
 Starts that fail on a full disk count too. That loses no commit: the others first commit without the member, and its data only moves to `discarded-member`.
+
+`damaged_log_blocks_intact_majority.sh` (area `upgrades`) shows the same bug.

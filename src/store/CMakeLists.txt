@@ -2,7 +2,7 @@ flockfork_add_library(store
   SOURCES
     etcd_client.cc etcd_requests.cc etcd_watcher.cc fork_catalog.cc fork_state.cc fork_store.cc
     host_catalog.cc host_directory.cc host_registry.cc image_listings.cc job_catalog.cc
-    lease_renewer.cc parent_catalog.cc queue_store.cc schema.cc store_quota.cc
+    lease_renewer.cc parent_catalog.cc queue_store.cc response_check.cc schema.cc store_quota.cc
     takeover_revocation.cc
   LIBRARIES ff_etcd_proto ff_index_proto ff_jobs_proto ff_metrics ff_queue_proto ff_rpc)
 

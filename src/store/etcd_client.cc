@@ -12,6 +12,7 @@
 #include "proto/etcd.grpc.pb.h"
 #include "rpc/status.h"
 #include "store/etcd_watcher.h"
+#include "store/response_check.h"
 
 namespace flockfork {
 namespace {
@@ -19,7 +20,14 @@ namespace {
 // Grows with each round over the members, so that a slow cluster is not flooded with retries.
 constexpr Duration kFirstTryTimeout = 1s;
 constexpr Duration kRoundDelay = 50ms;
+// A confirmation gets this much longer than twice the duration of the call that it confirms.
+constexpr Duration kMinConfirmationTimeout = 400ms;
+// Each further member gets a quarter of the caller's time, up to this.
+constexpr Duration kFurtherConfirmationTimeout = 5s;
+constexpr Duration kConfirmationBackoff = 5s;
 constexpr char kRollbackMessage[] = "etcd has returned to an earlier state";
+constexpr char kUnconfirmedMessage[] =
+    "no second member confirmed its response before the deadline";
 
 // etcd also reports transient conditions as FailedPrecondition ("not leader") and as
 // ResourceExhausted ("too many requests"). It can apply a write and still answer "space exceeded".
@@ -51,10 +59,33 @@ struct EtcdClient::Member {
         keys(channel),
         leases(channel) {}
 
+  // After a timeout, a member is asked only to resolve a contradiction, until it is connected
+  // again. A host that reaches a single member would otherwise wait in every call.
+  bool IsInBackoff() const {
+    const TimePoint end_time = backoff_end_time;
+    return end_time != TimePoint::min() &&
+           (Clock::now() < end_time ||
+            channel->GetState(/*try_to_connect=*/true) != GRPC_CHANNEL_READY);
+  }
+
+  // Returns whether this member confirms the response.
+  absl::StatusOr<bool> RunCheck(const ResponseCheck& check, TimePoint deadline) {
+    // The first try spares the leader. The second waits until the member has applied the log.
+    for (const bool is_serializable : {true, false}) {
+      etcd::TxnResponse response;
+      const absl::Status status = CallUnary(keys, &etcd::KV::Stub::Txn,
+                                            check.MakeRequest(is_serializable), response, deadline);
+      if (status.ok()) return check.IsConfirmedBy(response);
+      if (!absl::StrContains(status.message(), "future revision")) return status;
+    }
+    return false;
+  }
+
   std::string endpoint;
   std::shared_ptr<grpc::Channel> channel;
   etcd::KV::Stub keys;
   etcd::Lease::Stub leases;
+  std::atomic<TimePoint> backoff_end_time = TimePoint::min();
 };
 
 absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(
@@ -74,7 +105,9 @@ absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(
 
 // The random first selection spreads the pool's daemons over the members.
 EtcdClient::EtcdClient()
-    : selection_(GenerateRandom<uint32_t>()), watcher_(std::make_unique<EtcdWatcher>(*this)) {}
+    : selection_(GenerateRandom<uint32_t>()),
+      witness_index_(selection_ + 1),
+      watcher_(std::make_unique<EtcdWatcher>(*this)) {}
 
 EtcdClient::~EtcdClient() { watcher_->StopThread(); }
 
@@ -82,9 +115,14 @@ absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeReque
                                                           TimePoint deadline) {
   etcd::RangeResponse response;
   const int64_t expected_revision = request.serializable() ? 0 : GetKnownRevision();
-  FF_RETURN_IF_ERROR(CallWithFailover(deadline, [&](Member& member, TimePoint try_deadline) {
-    return CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline);
-  }));
+  const auto read = [&](Member& member, TimePoint try_deadline) {
+    const TimePoint start_time = Clock::now();
+    FF_RETURN_IF_ERROR(
+        CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline));
+    if (request.serializable()) return absl::OkStatus();
+    return ConfirmResponse(member, ResponseCheck(request, response), start_time, deadline);
+  };
+  FF_RETURN_IF_ERROR(CallWithFailover(deadline, read));
   FF_RETURN_IF_ERROR(CheckForRollback(response.header(), expected_revision));
   return response;
 }
@@ -94,8 +132,13 @@ absl::StatusOr<EtcdClient::TransactionResult> EtcdClient::RunTransaction(
   TransactionResult result;
   const int64_t expected_revision = GetKnownRevision();
   const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
+    const TimePoint start_time = Clock::now();
     absl::Status try_status =
         CallUnary(member.keys, &etcd::KV::Stub::Txn, request, result.response, try_end);
+    if (try_status.ok()) {
+      try_status =
+          ConfirmResponse(member, ResponseCheck(request, result.response), start_time, deadline);
+    }
     if (!try_status.ok() && !IsPermanent(try_status)) result.was_retried = true;
     return try_status;
   });
@@ -156,7 +199,8 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
     // The remainder of a caller's deadline can be too short for a healthy member.
     const bool is_member_suspect = absl::IsDeadlineExceeded(status)
                                        ? try_deadline - start_time > kFirstTryTimeout / 2
-                                       : !absl::StrContains(status.message(), "space exceeded");
+                                       : !absl::StrContains(status.message(), "space exceeded") &&
+                                             status.message() != kUnconfirmedMessage;
     if (is_member_suspect) {
       spdlog::debug("etcd call failed: {}", last_error);
       ReportFailure(selection);
@@ -173,6 +217,32 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
   return absl::UnavailableError(
       absl::StrCat("etcd is unavailable (", last_error,
                    "); check that a majority of its members runs with the pool's certificates"));
+}
+
+absl::Status EtcdClient::ConfirmResponse(const Member& source, const ResponseCheck& check,
+                                         TimePoint start_time, TimePoint deadline) {
+  Duration timeout = kMinConfirmationTimeout + 2 * (Clock::now() - start_time);
+  const size_t first_index = witness_index_;
+  absl::Status status;
+  for (size_t index = first_index; index < first_index + members_.size(); ++index) {
+    Member& witness = *members_[index % members_.size()];
+    if (&witness == &source) continue;
+    const TimePoint end_time = Clock::now() + timeout;
+    timeout = std::max(timeout, std::min((deadline - start_time) / 4, kFurtherConfirmationTimeout));
+    if (status.ok() && witness.IsInBackoff()) continue;
+    const absl::StatusOr<bool> is_confirmed = witness.RunCheck(check, std::min(deadline, end_time));
+    if (is_confirmed.ok()) witness.backoff_end_time = TimePoint::min();
+    if (is_confirmed.value_or(false)) return absl::OkStatus();
+    witness_index_ = (index + 1) % members_.size();
+    if (is_confirmed.ok()) {
+      status = absl::DataLossError("its data differs from that of " + witness.endpoint);
+      spdlog::warn("etcd members {} and {} have different data", source.endpoint, witness.endpoint);
+    } else if (absl::IsDeadlineExceeded(is_confirmed.status())) {
+      if (deadline < end_time) return absl::UnavailableError(kUnconfirmedMessage);
+      witness.backoff_end_time = Clock::now() + kConfirmationBackoff;
+    }
+  }
+  return status;
 }
 
 bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,

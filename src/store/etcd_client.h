@@ -17,6 +17,7 @@ namespace flockfork {
 namespace etcd = etcdserverpb;
 
 class EtcdWatcher;
+class ResponseCheck;
 
 // Sets the deadline, and makes a member without a leader refuse the call, or end it if it is a
 // stream, instead of waiting for an election.
@@ -25,6 +26,9 @@ void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline);
 // A client of one etcd cluster. It uses one member at a time and moves to the next when a call
 // fails or takes more than about 1 s. Calls are retried until their deadline, and then fail with
 // Unavailable. Thread-safe.
+//
+// etcd's database has no checksums, and each member evaluates a transaction by itself. So a second
+// member must confirm each linearizable read and each transaction, unless no other one answers.
 class EtcdClient {
  public:
   struct TransactionResult {
@@ -74,6 +78,10 @@ class EtcdClient {
   EtcdClient();
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
+  // Returns DataLoss if another member contradicts the response of `source` and none confirms it.
+  // `start_time` is that of the call of `source`.
+  absl::Status ConfirmResponse(const Member& source, const ResponseCheck& check,
+                               TimePoint start_time, TimePoint deadline);
   // Returns false if `header` is older than `expected_revision`, or from another cluster.
   bool UpdateKnownRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
   absl::Status CheckForRollback(const etcd::ResponseHeader& header, int64_t expected_revision);
@@ -87,6 +95,7 @@ class EtcdClient {
 
   std::vector<std::unique_ptr<Member>> members_;
   std::atomic<uint64_t> selection_;
+  std::atomic<size_t> witness_index_;     // Of the member that ConfirmResponse asks first.
   std::atomic<uint64_t> cluster_id_ = 0;  // Of the first response.
   std::atomic<int64_t> known_revision_ = 0;
   std::atomic<bool> is_rolled_back_ = false;

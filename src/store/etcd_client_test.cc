@@ -114,6 +114,72 @@ TEST(EtcdClientTest, WatchesLeaveAMemberWhoseDiskStalls) {
   for (const auto& mirror : mirrors) ASSERT_TRUE(mirror->WaitForValues({{"/a/1", "new"}}));
 }
 
+// Each client selects a random member.
+std::vector<std::unique_ptr<EtcdClient>> CreateClients(const TestEtcd& etcd) {
+  std::vector<std::unique_ptr<EtcdClient>> clients(16);
+  for (auto& client : clients) client = etcd.CreateClient();
+  return clients;
+}
+
+TEST(EtcdClientTest, DamagedMemberDecidesNoReadOrWrite) {
+  TestEtcd etcd(3);
+  RunOperation(etcd.GetClient(), MakePut("/a/1", "intact"));
+  RunOperation(etcd.GetClient(), MakePut("/a/intact", "first"));
+  etcd.DamageDatabase(0, "intact", "broken");
+  for (const auto& client : CreateClients(etcd)) {
+    const auto range = GetValue(client->ReadRange(MakeKeyRead("/a/1"), GetTestDeadline()));
+    EXPECT_EQ(range.entries(0).value(), "intact");
+  }
+  for (const auto& client : CreateClients(etcd)) {
+    const auto reads = GetValue(RunOperations(*client, {MakeCountRead("/a/i")}, GetTestDeadline()));
+    EXPECT_EQ(reads.at(0).range().count(), 1);
+  }
+  for (const auto& client : CreateClients(etcd)) {
+    EXPECT_FALSE(GetValue(RunOperationIf(*client, RequireRevision("/a/intact", 0),
+                                         MakePut("/a/2", "second"), GetTestDeadline())));
+  }
+}
+
+TEST(EtcdClientTest, WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted) {
+  TestEtcd etcd(3);
+  ForkStore store(etcd.GetClient());
+  const auto create_member = [&](uint32_t clone_id, proto::MemberRecord::State state) {
+    proto::MemberRecord member;
+    member.set_state(state);
+    return store.WriteMember("f", clone_id, member, 0, 0, GetTestDeadline()).status();
+  };
+  GetValue(store.WriteRecord(MakeTestRecord("f", 2), 0, 0, GetTestDeadline()));
+  ASSERT_OK(create_member(1, proto::MemberRecord::FAILED));
+  etcd.DamageDatabase(0, "/members/1", "/members/9");
+
+  std::atomic<size_t> current_view_count = 0;
+  const auto check_state = [&, is_counted = false](const ForkState& state) mutable {
+    EXPECT_EQ(state.members[1].state(), proto::MemberRecord::FAILED);
+    if (state.member_revisions[2] != 0 && !std::exchange(is_counted, true)) ++current_view_count;
+  };
+  const auto clients = CreateClients(etcd);
+  std::vector<std::unique_ptr<ForkWatch>> watches;
+  for (const auto& client : clients) {
+    watches.push_back(ForkStore(*client).WatchFork("f", check_state));
+    ASSERT_TRUE(
+        Mirror(*client).WaitForValues({}));  // Snapshots arrive in the order of the watches.
+  }
+  EXPECT_FALSE(create_member(1, proto::MemberRecord::SUCCEEDED).ok());
+  ASSERT_OK(create_member(2, proto::MemberRecord::FAILED));
+  EXPECT_TRUE(WaitUntil([&] { return current_view_count == clients.size(); }));
+}
+
+TEST(EtcdClientTest, WorksIfOnlyOneEndpointAnswers) {
+  TestEtcd etcd;
+  const TestEtcd paused_etcd;
+  paused_etcd.SignalMember(0, SIGSTOP);
+  const auto client = GetValue(EtcdClient::Create(
+      etcd.GetChannels(),
+      {etcd.GetEndpoints()[0], paused_etcd.GetEndpoints()[0], PickLoopbackAddress() + ":1"}));
+  RunOperation(*client, MakePut("/a/1", "value"));
+  EXPECT_TRUE(Mirror(*client).WaitForValues({{"/a/1", "value"}}));
+}
+
 TEST(EtcdClientTest, NamesEtcdWhenItHasNoQuorum) {
   TestEtcd etcd(3);
   etcd.KillMember(0);

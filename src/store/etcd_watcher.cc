@@ -1,11 +1,15 @@
 #include "store/etcd_watcher.h"
 
+#include <absl/strings/match.h>
+
+#include <algorithm>
 #include <deque>
 
 #include "proto/etcd.grpc.pb.h"
 #include "rpc/status.h"
 #include "store/cancelable_callback.h"
 #include "store/etcd_requests.h"
+#include "store/response_check.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -24,6 +28,13 @@ constexpr Duration kMaxDeliveryDelay = 100ms;
 // The queue has any number of entries, each with up to 512 KiB of clone hosts.
 int GetEntriesPerPage(const std::string& prefix) {
   return prefix.starts_with(kQueueEntryPrefix) ? 64 : 0;
+}
+
+// Returns whether `event` records the result or the final state of a fork's member.
+bool IsOutcome(const etcd::Event& event) {
+  if (!absl::StrContains(event.entry().key(), "/members/")) return false;
+  const auto member = DecodeRecord<proto::MemberRecord>(event.entry());
+  return member.ok() && (member->has_result() || member->state() != proto::MemberRecord::RUNNING);
 }
 
 }  // namespace
@@ -84,6 +95,7 @@ class EtcdWatcher::Stream {
       StartOperations();
       if (DeliverSnapshot()) continue;
       const TimePoint next_delivery_time = DeliverEvents();
+      if (is_broken_) return;
       if (watches_.empty()) {
         HandleEvent();
       } else if (Clock::now() < next_probe_time_) {
@@ -152,12 +164,36 @@ class EtcdWatcher::Stream {
       Registration& registration = *watch.registration;
       if (registration.pending.events.empty()) continue;
       if (Clock::now() >= registration.next_delivery_time) {
-        registration.DeliverUpdate();
+        DeliverConfirmedUpdate(registration);
       } else {
         next_time = std::min(next_time, registration.next_delivery_time);
       }
     }
     return next_time;
+  }
+
+  // A damaged member can apply a write that the others refuse. That shifts all its later revisions,
+  // so the confirmation of one event covers the earlier ones.
+  void DeliverConfirmedUpdate(Registration& registration) {
+    if (is_broken_) return;
+    auto& events = registration.pending.events;
+    const auto outcome = std::find_if(events.rbegin(), events.rend(), IsOutcome);
+    const absl::Status status =
+        outcome == events.rend() ? absl::OkStatus() : ConfirmEntry(outcome->entry());
+    if (status.ok()) return registration.DeliverUpdate();
+    events.clear();
+    is_broken_ = true;
+    if (absl::IsDataLoss(status)) client_.ReportFailure(selection_);
+  }
+
+  absl::Status ConfirmEntry(const etcd::KeyValue& entry) {
+    etcd::RangeResponse response;
+    response.mutable_header()->set_revision(entry.mod_revision());
+    *response.add_entries() = entry;
+    const TimePoint now = Clock::now();
+    return client_.ConfirmResponse(*client_.members_[selection_ % client_.GetMemberCount()],
+                                   ResponseCheck(MakeKeyRead(entry.key()), response), now,
+                                   now + kSnapshotTimeout);
   }
 
   // A member that is paused or cut off just sends nothing. A read then times out, which makes the
@@ -169,7 +205,7 @@ class EtcdWatcher::Stream {
     read.set_serializable(++probe_count_ % kProbesPerLinearizableRead != 0);
     client_.ReadRange(read, Clock::now() + kProbeTimeout).IgnoreError();
     next_probe_time_ = Clock::now() + kProbeInterval;
-    for (const auto& [watch_id, watch] : watches_) watch.registration->DeliverUpdate();
+    for (const auto& [watch_id, watch] : watches_) DeliverConfirmedUpdate(*watch.registration);
   }
 
   // The tag of an operation is the address of the flag that is set while it is outstanding.

@@ -1,6 +1,7 @@
 #include "store/testing/test_etcd.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -123,6 +124,22 @@ void TestEtcd::KillMember(int index) {
 
 void TestEtcd::SignalMember(int index, int signal_number) const {
   FF_CHECK(pids_[index] > 0 && kill(pids_[index], signal_number) == 0);
+}
+
+void TestEtcd::DamageDatabase(int index, const std::string& text, const std::string& replacement) {
+  const std::string path = directory_.GetPath() / addresses_[index] / "member/snap/db";
+  const auto client = GetValue(EtcdClient::Create(*channels_, {GetEndpoints()[index]}));
+  const auto wait_for_member = [&] {
+    EXPECT_OK(client->ReadRange(MakeKeyRead("ready"), GetTestDeadline()).status());
+  };
+  wait_for_member();
+  SignalMember(index, SIGTERM);  // It commits its database first.
+  waitpid(std::exchange(pids_[index], 0), nullptr, 0);
+  std::string database = GetValue(ReadTextFile(path));
+  EXPECT_GT(absl::StrReplaceAll({{text, replacement}}, &database), 0);
+  EXPECT_OK(WriteTextFile(path, database));
+  StartMember(index);
+  wait_for_member();
 }
 
 void TestEtcd::StallDisk(int index) {

@@ -41,6 +41,8 @@ class TestEtcd {
   void SignalMember(int index, int signal_number) const;
   // Blocks the member's calls of fdatasync(2) on its log from now on. May be called once.
   void StallDisk(int index);
+  // Overwrites each `text` in the member's database with `replacement`, and restarts the member.
+  void DamageDatabase(int index, const std::string& text, const std::string& replacement);
 
  private:
   TemporaryDirectory directory_;
