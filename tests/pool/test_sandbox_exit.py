@@ -93,13 +93,21 @@ def child_cgroup():
     cgroup.rmdir()
 
 
-def test_clone_fetches_pages_after_the_cgroup_has_ended(child_cgroup, create_pool, tmp_path):
+@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGTERM"])
+def test_clone_fetches_pages_after_the_cgroup_has_ended(
+    child_cgroup, create_pool, tmp_path, signal_name
+):
     pool = create_pool(2, settings={"standby": False, "source_timeout_seconds": 30})
     (tmp_path / "data").write_bytes(bytes(32 << 20))
     launcher = ["sh", "-c", f'echo $$ >{child_cgroup}/cgroup.procs && exec "$@"', "sh"]
     parent = pool.start_command("run", "--", *launcher, sys.executable, "-c", SCRIPT, cwd=tmp_path)
     assert (line := parent.stdout.readline()), parent.communicate()[1]
-    (child_cgroup / "cgroup.kill").write_text("1")
+    if signal_name == "SIGKILL":
+        (child_cgroup / "cgroup.kill").write_text("1")
+    else:  # As systemd stops a unit.
+        for pid in (child_cgroup / "cgroup.procs").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(pid), signal.SIGTERM)
     wait_until(lambda: not (child_cgroup / "cgroup.procs").read_text())
     (tmp_path / "gate").touch()
     pool.run_command("wait", line.split()[0])

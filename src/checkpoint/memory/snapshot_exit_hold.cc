@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <future>
 
+#include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/sleep.h"
 #include "base/thread_start.h"
@@ -22,6 +23,12 @@ constexpr Duration kStopCheckInterval = 100ms;
 constexpr Duration kCopyTimeout = 20s;
 constexpr int kExitStopStatus = SIGTRAP | PTRACE_EVENT_EXIT << 8;
 constexpr size_t kStackStartField = 28;  // Of proc_pid_stat(5).
+
+// The snapshot process blocks all signals.
+bool IsTerminationPending(pid_t pid) {
+  const std::string status_text = ReadProcFile(pid, "status").value_or("");
+  return (ParseNumber(FindField(status_text, "ShdPnd"), 16) >> (SIGTERM - 1) & 1) != 0;
+}
 
 }  // namespace
 
@@ -41,9 +48,19 @@ absl::StatusOr<std::unique_ptr<SnapshotExitHold>> SnapshotExitHold::Create(pid_t
     pthread_setname_np(pthread_self(), "ff-exit-hold");
     const absl::StatusOr<Tracee> process = Tracee::Seize(pid, PTRACE_O_TRACEEXIT);
     attach_status->set_value(process.status());
+    bool has_seen_termination = false;
     while (process.ok() && SleepUnlessStopped(kStopCheckInterval, stop_token)) {
       const int stop_status = self->ReadStopStatus();
       if (stop_status != 0 && stop_status != kExitStopStatus) process->Continue().IgnoreError();
+      // A service manager waits for the exit, and would fail the unit after a timeout.
+      if (stop_status != kExitStopStatus && !has_seen_termination && IsTerminationPending(pid)) {
+        has_seen_termination = true;
+        if (self->CopyMemory(uid, ranges, stop_token).ok()) {
+          self->is_killed_ = true;
+          KillProcess(self->pidfd_);
+          return;
+        }
+      }
       if (stop_status != kExitStopStatus) continue;
       self->is_killed_ = true;
       if (const absl::Status status = self->CopyMemory(uid, ranges, stop_token); !status.ok()) {
