@@ -41,10 +41,12 @@ void CompareFrames(AddressRange range, const std::function<void()>& write_pages)
   MeasureStep("fork", [&] { pid = ForkSnapshot(); });
   const PageMap page_map = PageMap::Open(pid).value();
   RangeSet shared_ranges;
+  const auto skip_read = [](uint64_t, std::span<std::byte>) { return absl::OkStatus(); };
   MeasureStep("after_pause", [&] {
-    shared_ranges = FindSharedFrames({std::bind_front(&PageMap::ReadEntries, &page_map)},
-                                     {std::bind_front(&PageMap::ReadEntries, &base)}, {&range, 1},
-                                     /*read_move_count=*/[] { return 0; });
+    shared_ranges =
+        FindSharedFrames({std::bind_front(&PageMap::ReadEntries, &page_map), skip_read},
+                         {std::bind_front(&PageMap::ReadEntries, &base), skip_read}, {&range, 1},
+                         TimePoint::max(), /*read_move_count=*/[] { return 0; });
   });
   absl::PrintF("changed_range_count=%d\n", shared_ranges.FindGaps(range).size());
 }

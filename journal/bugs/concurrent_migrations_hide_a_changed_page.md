@@ -12,7 +12,8 @@ migration, but clearing them in the parent would disturb their other users.
 
 One NUMA node does not exclude the moves, because `mbind` with `MPOL_LOCAL` migrates within a node.
 
-**Fix.** The bytes of pages with equal frames are always compared, for at most 5 s. The remaining pages count as changed.
+**Fix.** The bytes of pages with equal frames are always compared, for at most 3 s or a quarter of the fork's remaining
+timeout. The other pages count as changed, and are reused by their digests.
 Swap slots are not read, since no migration affects them.
 
 **Cost.** On a machine at a load of 200, the delta of a 1 GiB parent took 310 to 386 ms instead of 12 to 17 ms. Every

@@ -70,7 +70,7 @@ void PageOrigins::ForEachOverlap(const PageOrigins& base, auto visit) const {
   }
 }
 
-EqualRuns PageOrigins::FindEqualRuns(const PageOrigins& base) const {
+EqualRuns PageOrigins::FindEqualRuns(const PageOrigins& base, TimePoint deadline) const {
   EqualRuns runs;
   for (const ServedFile& file : served_files_) {
     const auto base_file = std::ranges::find_if(base.served_files_, [&](const ServedFile& other) {
@@ -89,7 +89,7 @@ EqualRuns PageOrigins::FindEqualRuns(const PageOrigins& base) const {
                           std::bind_front(&SnapshotProcess::ReadBytes, origins.process_)};
   };
   const RangeSet shared_ranges =
-      FindSharedFrames(make_reader(*this), make_reader(base), anonymous_ranges);
+      FindSharedFrames(make_reader(*this), make_reader(base), anonymous_ranges, deadline);
 
   ForEachOverlap(base, [&](const auto& origin, const auto& base_origin, AddressRange range) {
     const auto add_run = [&](AddressRange part) {

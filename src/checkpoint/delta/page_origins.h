@@ -21,8 +21,9 @@ class PageOrigins {
       std::shared_ptr<SnapshotProcess> process, std::span<const GuestMapping> mappings,
       const RangeSet& zero_ranges, const FrozenImage& image);
 
-  // Returns pages that are provably equal to pages of `base`, normally without reading them.
-  EqualRuns FindEqualRuns(const PageOrigins& base) const;
+  // Returns pages that are provably equal to pages of `base`. Omits the resident anonymous pages
+  // that it has not compared by `deadline`.
+  EqualRuns FindEqualRuns(const PageOrigins& base, TimePoint deadline = TimePoint::max()) const;
 
   bool HasSnapshotExited() const { return process_->HasExited(); }
 

@@ -226,6 +226,13 @@ TEST_F(PageOriginsTest, ScratchPagesOfEitherImageAreNotEqual) {
   EXPECT_EQ(CountEqualPagesAt(kChangingAddress), kAllPages - 5);
 }
 
+TEST_F(PageOriginsTest, PagesAreNotComparedAfterTheDeadline) {
+  CaptureBase("Small", "Nothing");
+  ChangeAndCapture();
+  runs_ = snapshot_->GetOrigins()->FindEqualRuns(*base_, Clock::now());
+  EXPECT_EQ(CountEqualPagesAt(kChangingAddress), 0);
+}
+
 TEST_F(PageOriginsTest, OpenFileIsEqualUntilItIsRewritten) {
   CaptureBase("Buffer_Open", "Rewrite");
   CaptureGuest();

@@ -10,7 +10,6 @@
 #include "base/anonymous_mapping.h"
 #include "base/machine.h"
 #include "base/parallel.h"
-#include "base/time.h"
 #include "checkpoint/byte_source.h"
 
 namespace flockfork {
@@ -19,8 +18,6 @@ namespace {
 constexpr uint64_t kChunkBytes = 8 * kHugePageSize;
 constexpr uint64_t kMinBytesPerThread = uint64_t{16} << 20;
 constexpr uint64_t kMaxThreadCount = 16;
-// The fork waits meanwhile. Hosts find the remaining pages by their digests.
-constexpr Duration kMaxCompareDuration = 5s;
 constexpr int kMaxAttemptCount = 16;
 constexpr uint64_t kCompareBytes = 16 * kPageSize;
 
@@ -145,7 +142,7 @@ bool RunWithoutPageMoves(const PageMoveCounter& read_move_count, auto function) 
 }  // namespace
 
 RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
-                          std::span<const AddressRange> ranges,
+                          std::span<const AddressRange> ranges, TimePoint deadline,
                           const PageMoveCounter& read_move_count) {
   const absl::StatusOr<ZeroFrames> zero_frames = ZeroFrames::Open();
   if (!zero_frames.ok()) return {};
@@ -175,7 +172,6 @@ RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& 
   }
   // move_pages(2) counts its moves only at the end of a batch, so equal frames alone prove nothing.
   std::vector<std::vector<AddressRange>> equal_ranges(chunks.size());
-  const TimePoint deadline = Clock::now() + kMaxCompareDuration;
   RunInParallel(chunks.size(), thread_count, [&](size_t index) {
     if (!results[index].ok() || Clock::now() >= deadline) return;
     FrameMatches& matches = *results[index];

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "base/time.h"
 #include "checkpoint/delta/page_moves.h"
 #include "checkpoint/memory/page_map.h"
 #include "process/range_set.h"
@@ -20,10 +21,10 @@ using PageMoveCounter = std::function<std::optional<uint64_t>()>;
 
 // Returns the parts of `ranges` at which both processes map the same anonymous page frame or swap
 // slot. Omits the kernel's zero pages, and whatever cannot be read: all of it if a process has
-// ended, or if the caller lacks CAP_SYS_ADMIN. The bytes of equal frames are compared too, for at
-// most 5 s. Those of equal swap slots are compared only if the kernel keeps moving pages.
+// ended, or if the caller lacks CAP_SYS_ADMIN. The bytes of equal frames are compared too, until
+// `deadline`. Those of equal swap slots are compared only if the kernel keeps moving pages.
 RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
-                          std::span<const AddressRange> ranges,
+                          std::span<const AddressRange> ranges, TimePoint deadline,
                           const PageMoveCounter& read_move_count = ReadPageMoveCount);
 
 }  // namespace flockfork

@@ -31,7 +31,8 @@ bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>&
   if (!read_move_count) read_move_count = [&] { return std::min(read_count, history.size() - 1); };
   const AddressRange page{0, kPageSize};
   return !FindSharedFrames(make_reader(history, std::byte{value}),
-                           make_reader(base_history, std::byte{1}), {&page, 1}, read_move_count)
+                           make_reader(base_history, std::byte{1}), {&page, 1}, TimePoint::max(),
+                           read_move_count)
               .GetRanges()
               .empty();
 }

@@ -200,8 +200,8 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
   has_capture_failed_ = !snapshot.ok();
   if (snapshot.ok()) {
     const TimePoint start_time = Clock::now();
-    delta_ =
-        context_.parent_history.AddGeneration(guest_, generation_id_, (*snapshot)->GetOrigins());
+    delta_ = context_.parent_history.AddGeneration(guest_, generation_id_,
+                                                   (*snapshot)->GetOrigins(), deadline_);
     delta_duration_ = Clock::now() - start_time;
   } else if (absl::IsResourceExhausted(snapshot.status())) {
     // The retained snapshot counts against the guest's limits.

@@ -74,7 +74,8 @@ bool IsUnderMemoryPressure(pid_t pid, const std::filesystem::path& root_director
 
 struct ParentHistory::RetainedGeneration {
   // Returns the bases of a later generation.
-  std::vector<BaseGeneration> DescribeSuccessor(const PageOrigins& successor) const {
+  std::vector<BaseGeneration> DescribeSuccessor(const PageOrigins& successor,
+                                                TimePoint deadline) const {
     std::vector<BaseGeneration> successor_bases;
     size_t remaining_run_count = kMaxRunCount;
     const auto add_base = [&](const std::string& base_id, EqualRuns runs) {
@@ -83,7 +84,7 @@ struct ParentHistory::RetainedGeneration {
       remaining_run_count -= runs.size();
       successor_bases.push_back({base_id, std::move(runs)});
     };
-    const EqualRuns runs = successor.FindEqualRuns(*origins);
+    const EqualRuns runs = successor.FindEqualRuns(*origins, deadline);
     add_base(generation_id, runs);
     for (const BaseGeneration& base : bases) {
       add_base(base.generation_id, ComposeRuns(runs, base.equal_runs));
@@ -127,7 +128,12 @@ ParentHistory::~ParentHistory() = default;
 
 proto::ImageDelta ParentHistory::AddGeneration(const GuestProcess& parent,
                                                const std::string& generation_id,
-                                               std::shared_ptr<const PageOrigins> origins) {
+                                               std::shared_ptr<const PageOrigins> origins,
+                                               TimePoint fork_deadline) {
+  // Hosts find the pages that are not compared by then through their digests, while clones run.
+  constexpr Duration kMaxCompareDuration = 3s;
+  const TimePoint deadline =
+      Clock::now() + std::min<Duration>((fork_deadline - Clock::now()) / 4, kMaxCompareDuration);
   absl::StatusOr<PageMap> parent_page_map = PageMap::Open(parent.pid);
   if (!parent_page_map.ok() || !parent.CheckIsRunning().ok()) return {};
   std::shared_ptr<const RetainedGeneration> previous;
@@ -137,7 +143,7 @@ proto::ImageDelta ParentHistory::AddGeneration(const GuestProcess& parent,
     if (entry != parents_.end()) previous = entry->retained;
   }
   std::vector<BaseGeneration> bases;
-  if (previous != nullptr) bases = previous->DescribeSuccessor(*origins);
+  if (previous != nullptr) bases = previous->DescribeSuccessor(*origins, deadline);
   proto::ImageDelta delta = EncodeDelta(bases);
 
   const absl::MutexLock lock(&mutex_);

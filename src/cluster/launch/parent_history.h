@@ -41,9 +41,11 @@ class ParentHistory {
   explicit ParentHistory(ParentHistoryOptions options = {});
   ~ParentHistory();
 
-  // Records a generation of `parent`, and describes it against the earlier ones.
+  // Records a generation of `parent`, and describes it against the earlier ones. That takes at most
+  // about a quarter of the time until `fork_deadline`.
   proto::ImageDelta AddGeneration(const GuestProcess& parent, const std::string& generation_id,
-                                  std::shared_ptr<const PageOrigins> origins);
+                                  std::shared_ptr<const PageOrigins> origins,
+                                  TimePoint fork_deadline = TimePoint::max());
 
   void RemoveParent(const GuestProcess& parent);
 
