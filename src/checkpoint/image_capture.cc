@@ -122,7 +122,8 @@ absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapsh
       TryStartThread([&] { flags_result = std::async(std::launch::async, adopt_flags); }));
   const absl::StatusOr<RangeSet> untouched_ranges =
       FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
-  FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(descriptor_));
+  FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(
+      [&](const std::string& path) { return snapshot->OpenPath(path, deadline); }, descriptor_));
   FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
   if (!has_all_memory) return absl::OkStatus();

@@ -115,9 +115,20 @@ def test_apptainer_image_file(site, image_directory, expected_records, tmp_path)
     image_path = tmp_path / "image.sif"
     command = [find_apptainer(), "--silent", "build", image_path, image_directory]
     subprocess.run(command, check=True, env=site.pool.environment)
-    command = [*format_apptainer(site, image_path), *MINIMAP2, "{}"]
-    site.run_command("map", *MAP_OPTIONS, "--output=sif.bam", "--", *command, is_root=True)
-    assert take_records(site, "sif.bam") == expected_records
+    # With --compat, the root directory is a FUSE mount that the daemon cannot search.
+    for options in ([], ["--compat"]):
+        command = [*format_apptainer(site, image_path, *options), *MINIMAP2, "{}"]
+        site.run_command("map", *MAP_OPTIONS, "--output=sif.bam", "--", *command, is_root=True)
+        assert take_records(site, "sif.bam") == expected_records
+    expected_results = {
+        "read:/data/file": "data OK",
+        "write:/data": "EROFS",
+        f"read:{site.directory}/secret/file": "ENOENT",
+    }
+    options = ["--containall", "--writable-tmpfs", "--env", f"LD_LIBRARY_PATH={site.prefix}/lib"]
+    command = [*format_apptainer(site, image_path, *options), site.probe_path, *expected_results]
+    report = parse_report(site.run_command("run", "--", *command, is_root=True).stdout)
+    assert report == dict.fromkeys(("parent", "clone", "restarted", "nested"), expected_results)
 
 
 def test_serve_watches_the_files_of_its_container(site, container_prefix, expected_records):

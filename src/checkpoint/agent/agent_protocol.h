@@ -50,6 +50,8 @@ enum class Opcode : uint64_t {
   kExcludeFromProbe = 7,  // Applies MADV_DONTFORK to the range.
   kForkProbe = 8,         // Creates an idle child, which lives until the next command.
   kUnmap = 9,             // Unmaps the range. No answer.
+  // A path of `size_bytes` follows. Opens it with O_PATH, and closes the previous such descriptor.
+  kOpenPath = 10,
 };
 
 struct Command {

@@ -2,6 +2,7 @@
 
 #include <asm/prctl.h>
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sched.h>
@@ -51,12 +52,24 @@ int64_t ForkProbe() {
   ExitProcess(0);
 }
 
+[[gnu::noinline]] int64_t OpenReceivedPath(uint64_t size_bytes) {
+  char path[PATH_MAX];
+  InvokeSyscall(SYS_close, 1);
+  if (size_bytes > sizeof path ||
+      InvokeSyscall(SYS_recvfrom, 0, &path[0], size_bytes, MSG_WAITALL) <= 0) {
+    ExitProcess(1);
+  }
+  return InvokeSyscall(SYS_openat, AT_FDCWD, &path[0], O_PATH | O_NOFOLLOW);
+}
+
 int64_t ExecuteSnapshotCommand(const Command& command) {
   switch (command.opcode) {
     case Opcode::kPopulate:
       return PopulateRange(command.argument, command.size_bytes);
     case Opcode::kExcludeFromProbe:
       return InvokeSyscall(SYS_madvise, command.argument, command.size_bytes, MADV_DONTFORK);
+    case Opcode::kOpenPath:
+      return OpenReceivedPath(command.size_bytes);
     case Opcode::kForkProbe:
       return ForkProbe();
     default:

@@ -108,6 +108,12 @@ uint64_t GetMountId(int directory_fd, const char* path = "") {
   return status.stx_mnt_id;
 }
 
+bool IsMountRoot(int fd) {
+  struct statx status {};
+  statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status);
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // A network file system can deny root what it permits the guest.
 absl::StatusOr<UniqueFd> OpenAsDaemonOrGuest(int root_fd, const std::string& path,
                                              const proto::Credentials& credentials) {
@@ -135,32 +141,72 @@ bool CanRenameDirectory(const MountTable& guest, const MountTable& daemon,
 }
 
 struct MountInspector {
-  // Adds what only the files show. Fails if the mount has moved since `guest` was read.
-  absl::Status InspectMount(proto::Mount& mount) {
-    const std::filesystem::path path = mount.mount_point();
-    if (HidesAttributes(root_fd) && !OpenAsDaemonOrGuest(root_fd, ".", credentials).ok()) {
-      return MakeRefusal(
-          "the root directory is a FUSE mount that only its user namespace can search; with "
-          "rootless Apptainer, omit --writable-tmpfs, and replace --compat with --containall");
+  // Whether the root directory is a FUSE mount that only its user namespace can search.
+  bool IsRootUnsearchable() const {
+    return HidesAttributes(root_fd) && !OpenAsDaemonOrGuest(root_fd, ".", credentials).ok();
+  }
+
+  // Makes the guest open the first mount below the root on the way to `mount_point`. Returns it
+  // with the rest of the path, once the kernel has confirmed it.
+  absl::StatusOr<std::pair<UniqueFd, std::string>> OpenOuterMount(
+      const std::string& mount_point) const {
+    std::filesystem::path path;
+    for (const std::filesystem::path& name : std::filesystem::path(mount_point)) {
+      path /= name;
+      if (path != "/" && guest.GetMounts().contains(path.native())) break;
     }
-    FF_ASSIGN_OR_RETURN(const UniqueFd directory,
-                        OpenAsDaemonOrGuest(root_fd, path.parent_path(), credentials));
-    FF_ASSIGN_OR_RETURN(const UniqueFd source,
-                        OpenAsDaemonOrGuest(directory.Get(), path.filename(), credentials));
-    if (GetMountId(source.Get()) != guest.GetMounts().at(path).id) {
+    FF_ASSIGN_OR_RETURN(UniqueFd file, open_in_guest(path));
+    if (GetMountId(file.Get()) != guest.GetMounts().at(path).id || !IsMountRoot(file.Get())) {
       return absl::AbortedError("it has moved during the fork");
     }
-    const UniqueFd self(open(absl::StrCat("/proc/self/fd/", source.Get()).c_str(),
-                             O_PATH | O_DIRECTORY | O_CLOEXEC));
-    mount.set_is_directory(self.IsValid());
-    if (CanRenameDirectory(guest, daemon, path.parent_path())) {
+    return std::pair{std::move(file), mount_point.substr(path.native().size())};
+  }
+
+  // Adds what only the files show. Fails if the mount has moved since `guest` was read.
+  absl::Status InspectMount(proto::Mount& mount) {
+    if (!IsRootUnsearchable()) return InspectMountBelow(root_fd, mount.mount_point(), mount);
+    if (mount.mount_point() == "/") {
+      mount.set_is_directory(true);
+      mount.clear_host_path();
+      return absl::OkStatus();
+    }
+    FF_ASSIGN_OR_RETURN(const auto outer_mount, OpenOuterMount(mount.mount_point()));
+    const auto& [file, path] = outer_mount;
+    return path.empty() ? InspectSource(file, mount) : InspectMountBelow(file.Get(), path, mount);
+  }
+
+  absl::StatusOr<UniqueFd> OpenMountPoint(const std::string& mount_point) const {
+    if (!IsRootUnsearchable()) return OpenAsDaemonOrGuest(root_fd, mount_point, credentials);
+    FF_ASSIGN_OR_RETURN(const auto outer_mount, OpenOuterMount(mount_point));
+    return OpenAsDaemonOrGuest(outer_mount.first.Get(), outer_mount.second, credentials);
+  }
+
+  // `path` leads from the directory `base_fd` to the mount point.
+  absl::Status InspectMountBelow(int base_fd, const std::filesystem::path& path,
+                                 proto::Mount& mount) {
+    const std::filesystem::path mount_point = mount.mount_point();
+    FF_ASSIGN_OR_RETURN(const UniqueFd directory,
+                        OpenAsDaemonOrGuest(base_fd, path.parent_path(), credentials));
+    FF_ASSIGN_OR_RETURN(const UniqueFd source,
+                        OpenAsDaemonOrGuest(directory.Get(), path.filename(), credentials));
+    if (GetMountId(source.Get()) != guest.GetMounts().at(mount_point).id) {
+      return absl::AbortedError("it has moved during the fork");
+    }
+    if (CanRenameDirectory(guest, daemon, mount_point.parent_path())) {
       FF_ASSIGN_OR_RETURN(*mount.mutable_directory_identity(), DescribeInode(directory.Get()));
     }
     // The clone may lack the directory that denies the access.
-    if (IsAccessDenied(root_fd, path, credentials)) {
+    if (IsAccessDenied(base_fd, path, credentials)) {
       mount.clear_host_path();
       mount.clear_file_system_type();
     }
+    return InspectSource(source, mount);
+  }
+
+  absl::Status InspectSource(const UniqueFd& source, proto::Mount& mount) {
+    const UniqueFd self(open(absl::StrCat("/proc/self/fd/", source.Get()).c_str(),
+                             O_PATH | O_DIRECTORY | O_CLOEXEC));
+    mount.set_is_directory(self.IsValid());
     if (mount.file_system_type() == "tmpfs") {
       FF_RETURN_IF_ERROR(copier.CopyFiles(source.Get(), mount));
     } else if (!mount.is_directory()) {
@@ -183,7 +229,7 @@ struct MountInspector {
     if (daemon.FindMount(mount.host_path()).mount_point == mount.host_path()) return;
     if ((guest.FindMount(path.parent_path().native()).attributes & ~mount.attributes()) == 0)
       return;
-    const absl::StatusOr<UniqueFd> source = OpenAsDaemonOrGuest(root_fd, path, credentials);
+    const absl::StatusOr<UniqueFd> source = OpenMountPoint(path);
     if (!source.ok()) return;
     if (const auto identity = DescribeInode(source->Get()); identity.ok()) {
       *mount.mutable_source_identity() = *identity;
@@ -194,6 +240,7 @@ struct MountInspector {
   const MountTable& daemon;
   int root_fd;
   const proto::Credentials& credentials;
+  const GuestPathOpener& open_in_guest;
   TmpfsCopier copier{credentials};
 };
 
@@ -230,7 +277,8 @@ absl::Status NamespaceCapture::OpenMounts(pid_t tid) {
   return absl::OkStatus();
 }
 
-absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) const {
+absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_guest,
+                                              proto::Descriptor& descriptor) const {
   FF_ASSIGN_OR_RETURN(const MountTable guest, ReadMountTable(mount_table_.Get()));
   FF_ASSIGN_OR_RETURN(const std::string daemon_text, ReadProcFile(getpid(), "mountinfo"));
   const MountTable daemon(daemon_text);
@@ -245,7 +293,7 @@ absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) con
   }
   std::vector<proto::Mount> mounts = PlanMounts(guest, daemon);
   const proto::Credentials credentials = GetHostCredentials(descriptor);
-  MountInspector inspector{guest, daemon, root_.Get(), credentials};
+  MountInspector inspector{guest, daemon, root_.Get(), credentials, open_in_guest};
   for (proto::Mount& mount : mounts) {
     if (mount.is_optional()) {
       inspector.InspectOptionalMount(mount);
@@ -258,9 +306,10 @@ absl::Status NamespaceCapture::DescribeMounts(proto::Descriptor& descriptor) con
   return absl::OkStatus();
 }
 
-absl::Status NamespaceCapture::CompleteDescription(proto::Descriptor& descriptor) {
+absl::Status NamespaceCapture::CompleteDescription(const GuestPathOpener& open_in_guest,
+                                                   proto::Descriptor& descriptor) {
   for (int attempt = 1; root_.IsValid(); ++attempt) {
-    const absl::Status status = DescribeMounts(descriptor);
+    const absl::Status status = DescribeMounts(open_in_guest, descriptor);
     if (status.ok()) break;
     const bool has_table_changed = absl::IsAborted(status) || absl::IsNotFound(status);
     if (!has_table_changed || attempt == kMaxMountAttemptCount) return status;

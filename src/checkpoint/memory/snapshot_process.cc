@@ -68,6 +68,24 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
 
 bool SnapshotProcess::HasExited() const { return HasProcessExited(pidfd_.Get()); }
 
+absl::StatusOr<UniqueFd> SnapshotProcess::OpenPath(const std::string& path, TimePoint deadline) {
+  const absl::MutexLock lock(&call_mutex_);
+  const auto open_path = [&](const std::string& name) -> absl::StatusOr<int64_t> {
+    const agent_protocol::Command command{Opcode::kOpenPath, 0, name.size() + 1};
+    FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &command, sizeof command));
+    FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), name.c_str(), command.size_bytes));
+    return ReceiveMessage<int64_t>(socket_.Get(), deadline);
+  };
+  FF_ASSIGN_OR_RETURN(const int64_t fd, open_path(path));
+  if (fd < 0) {
+    return absl::NotFoundError(absl::StrFormat("the process cannot open %s: result=%d", path, fd));
+  }
+  absl::StatusOr<UniqueFd> file = OpenProcFile(pid_, absl::StrCat("fd/", fd), O_PATH);
+  FF_RETURN_IF_ERROR(open_path("").status());
+  if (HasExited()) return absl::AbortedError("the snapshot process has ended");
+  return file;
+}
+
 // Only smaps has the flags, and it inspects every resident page, which takes 40 ms per GiB. So they
 // are read from a child of the snapshot that inherits just the start of each large mapping.
 absl::StatusOr<std::vector<ProcMapping>> SnapshotProcess::ReadMappingFlags(

@@ -47,6 +47,8 @@ class SnapshotProcess : public ByteSource {
 
   pid_t GetPid() const { return pid_; }
   bool HasExited() const;
+  // Returns an O_PATH descriptor that the process claims to have opened for `path`.
+  absl::StatusOr<UniqueFd> OpenPath(const std::string& path, TimePoint deadline);
 
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
   // Waits for no page. Returns the number of bytes.
