@@ -33,3 +33,8 @@ such a file excluded no other clone, and that `copy_file_range` and extended att
 append therefore still costs the running attempts one restart.
 
 **Test.** `tests/state/appended_files.c`. It failed on the old code.
+
+**Scripts.** `append_to_second_input_fails_clone.sh` shows that the 256 MiB are a total. A higher limit would only move the
+threshold, and delay every fork with such files. The third attempt was undone for `recent_lock_file_excludes_no_clone.sh`,
+`recent_database_loses_its_locks.sh`, `recent_input_fails_file_system_calls.sh` and
+`overwritten_input_is_reported_as_lost_source.sh`.

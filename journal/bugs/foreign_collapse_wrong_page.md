@@ -19,3 +19,12 @@ be made to refuse.
 
 `foreign_collapse_is_missed_after_write.sh` shows the remainder. The write removes the huge page's entry without an
 event, and `thp_file_mapped` does not say which process has mapped one, so no later search can find a trace.
+
+**Attempt at prevention.** The kernel does not collapse a block that maps another page, so a build put a zero page into
+each discarded block. The script then passed 6 times of 6. But a discard takes effect only after its event has been read, and
+nothing reports when. With a loop of collapses beside a loop of discards, the clone committed the old byte 3 times of 3.
+An incomplete block cannot be protected in that way at all, since only the process could remove the page again. The
+change was dropped.
+
+The kernel sends no event for the collapse, leaves no trace after a write, and refuses it only where it also refuses the
+pager's own. So no fix is left to try while clones map their host's image with huge pages.

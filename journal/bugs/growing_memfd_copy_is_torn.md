@@ -15,3 +15,11 @@ progress counter. Stopping the writers is impossible in general, and no kernel i
 its mappings.
 
 **Test.** `tests/state/growing_memfd.c`. It failed on the old code.
+
+**Attempt for bytes that change back.** A build confirmed each copy up to 16 times: for 5 ms, and for 50 us where pages had
+changed. The script still got a torn copy within its 15 s, so the change was dropped.
+
+No number of reads suffices, because a writer that sets each flag just before it is read gives the same reads as
+constant memory. Stopping the writers with ptrace would cut their blocked writes short, since only a program with
+`libflockfork` can continue them (`fork_shortens_blocked_receive.md`). Refusing every parent whose shared memory a running
+process can write would refuse any with a busy `multiprocessing` worker. No fix is left to try.

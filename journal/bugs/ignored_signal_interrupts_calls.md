@@ -20,3 +20,6 @@ action kill the clone. So `sigtimedwait`, `semop`, sockets with a timeout, and p
 functions first still get `EINTR`; see `ignored_signal_interrupts_sigtimedwait.sh`.
 
 **Test.** `tests/state/ignored_signal.c`. It failed on the old code.
+
+**Scripts.** `epoll_event_wakes_every_thread.sh` showed the fault of the first version, and
+`ignored_signal_interrupts_inherited_epoll_wait.sh` shows the call that was blocked at the fork.

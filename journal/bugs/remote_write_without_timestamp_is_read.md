@@ -12,3 +12,12 @@ the parent's host serves. Larger files, and files that a clone's host reads itse
 the fork instant could show the change, and reading those would delay each fork by the time of a full copy.
 
 **Test.** The script, as an expected failure.
+
+**Second attempt.** A build hashed every open file in full, and served remote files even to hosts that have them. The script
+passed. But a parent that merely had a 100 GB file open, on a FUSE server limited to 1 GB/s for each request, got
+`-ETIMEDOUT` from `ff_fork`, which otherwise succeeds. Served files also lose their locks, as the third attempt of
+`closed_input_file_fails_clone.md` showed. And the hashes still miss a write between the pause and their computation. The
+change was dropped.
+
+To a client, a server that sets no timestamp gives the same answers whether an unread byte was written before or after
+the fork. Only reading every byte during the pause can tell the two apart, so no fix is left to try.

@@ -15,3 +15,14 @@ it.
 
 **Test.** `test_reader_that_outlives_its_daemon_stays_blocked[unmapping_clone]`. It failed on the old code under
 emulated Linux 6.1.
+
+**The remainder** now has a script, `orphan_without_reference_ring_reads_zeros.sh`. It denies `mseal` with a seccomp filter, and
+uses ptrace to hold init in the state between closing its files and killing its namespace. The child then reads a zero.
+Merely killing init never showed the bug, even with init at the idle priority.
+
+**Attempt.** A build gave init a child that held the ring until the kernel killed the namespace. The orphan stayed blocked
+if that child was spared, and read a zero if it was killed too. Whatever kills both the daemon and init, such as a kill of
+the service's cgroup, also reaches that child, so the change was dropped.
+
+Every other process can be killed first, and before Linux 6.10 the orphan can drop each of its own references: descriptors,
+mappings and registered rings. No fix is left to try.
