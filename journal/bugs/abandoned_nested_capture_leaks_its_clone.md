@@ -1,4 +1,4 @@
-# A nested fork that timed out keeps its clone's resources (open)
+# A nested fork that timed out kept its clone's resources
 
 Found by the promise checker (a model ran it), in a `repeat-partial` episode under ThreadSanitizer.
 
@@ -13,6 +13,13 @@ forks' removal, found none. No data is affected.
 pager. Closing the duplicate after `CheckPagers` too did not end the leak, so something else holds the userfaultfd.
 Both changes were undone, because closing it elsewhere risks reads of zeros.
 
-**Test.** `test_nested_fork_that_lacks_pages_leaves_nothing_behind` is an expected failure (seen). An episode of the test
-suite is one too if its only violations are such leaks, on the host of a nested fork with that timeout. The full check
-still reports them.
+**Fix.** The other holder was the blocked read itself. `process_vm_readv` keeps the address space alive, that maps the
+reference ring, and the ring holds the userfaultfd. Only a fatal signal ends such a wait. So a read of pages that a clone lacks now runs
+in a child that shares the daemon's memory, and that is killed once the clone has left its address space. Robust lists and the
+file guard's paths had the same wait, by reading, and use it too. Filling the pages with zeros after the clone's end was rejected,
+because a mistake in that condition would be a wrong answer.
+
+**Cost.** One short process for each such read, and an `open` of `/proc/PID/mem` for each checked path. The tracer's reads near a
+thread's registers are still direct, so by reading they can hang if exactly those pages are missing when the source is lost.
+
+**Test.** `test_nested_fork_that_lacks_pages_leaves_nothing_behind`, which was seen to fail on the old code.

@@ -27,3 +27,9 @@ a timeout in the first phase left the arrival of an earlier attempt, so such a c
 `python_barrier_timeout_hides_arrival`, Python raised the timeout although the withdrawal had failed.
 `test_call_counts_only_if_it_succeeds` then failed once: the withdrawing call timed out while the daemon was still ending the
 abandoned poll before it. It now waits for that one.
+
+**Why such a call must outlast its timeout.** Let A's arrival be in etcd, and A then be cut off. In one execution B arrives and passes, and in
+another it never calls. A sees the same in both. At its timeout, 0 is wrong in the second, and `-ETIMEDOUT` in the first. If B waits for an
+acknowledgement from A, the same holds for the last message of that exchange. A third answer, "unknown", would be in time, but is no
+`-ETIMEDOUT` either: a program that repeats the call after timeouts would fail in an outage of etcd, through which barriers are promised to wait. A program that needs
+the bound has that answer in `ff_poll_barrier`, which always keeps its timeout.

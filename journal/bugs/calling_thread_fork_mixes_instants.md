@@ -25,3 +25,8 @@ It and `calling_thread_memfd.c` failed on the code before their fixes.
 With `FF_FORK_DETACH_DESCRIPTORS`, a named semaphore no longer causes the stop or the refusal, because libraries such as
 tqdm create one. Its value can then be later than other memory. `tests/state/named_semaphore.c` failed on the old code.
 The expected failure `traced_parent_refuses_python_map.sh` now uses anonymous shared memory.
+
+That refusal stays open. A thread has one tracer, and these other ways to one instant were assessed but not built. Comparing the
+memory before and after misses a value that changes back, which would turn a refusal into a wrong answer. Stopping the threads with a
+signal fails for those that block it, and interrupts their calls. Write protection by userfaultfd can stop a thread that holds a lock
+which `fork(2)` needs.

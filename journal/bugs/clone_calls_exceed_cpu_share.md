@@ -13,3 +13,6 @@
 - Test: `test_calls_of_a_clone_leave_another_user_its_cpu_share`. It failed on the old code.
 - Later: a loop of claims that time out is charged too, since that delays no task. The test's case `claim` covers it, and
   its case `start-processes` is the expected failure for the rest.
+- The rest: the start of a further process is charged like a call, and task sessions and the file guard after each millisecond. So that
+  this does not hold a job back on cores that are idle, the daemon may always use a sixteenth of the clone's own time. The case
+  `start-processes` is a regular test now. The threads that encrypt task streams stay uncharged, like other network traffic.

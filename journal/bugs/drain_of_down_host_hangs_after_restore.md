@@ -10,3 +10,8 @@ Found by a tester (a model), area `upgrades`: `drain_of_down_host_hangs_after_re
 `flockfork remove`.
 
 **Test.** `tests/known_bugs/scripts/drain_of_down_host_hangs_after_restore.sh`, an expected failure.
+
+**Why no rule over the present records can fix it.** In a second history the fork was never removed, and the other replica's host has
+returned with an old disk. etcd and all running hosts are then in the same state, and the host that is down has the last copy. A `drain`
+that returned would tell the operator to discard it. A fix needs a lasting record of each removal on the hosts' disks, which is a new
+stored format, and was not built.

@@ -19,6 +19,15 @@ can consume a socket's pending error. Calls with an array of buffers stay open (
 **Review.** `continued_transfer_loses_connection_reset` (area `review_late`) showed that the lost error needs no race: a continued `recv`
 consumed a later reset, and the stream seemed to end normally. That is worse than a partial count, so the fix is undone for `recv`, which is open again.
 
+**Second fix** (`fork_shortens_blocked_recvmsg`). The kernel consumes a socket's error only in a call that has transferred nothing. So on a
+socket the trampoline waits in `poll`, with the socket's timeout, and calls only if `FIONREAD` or a plain `POLLOUT` shows that
+bytes will move. That also keeps a reset from a continued `send`. It walks arrays of buffers, so `writev`, `sendmsg` and `recvmsg`
+continue too, and so does `sendfile` to a socket. A later fork updates the frame in place, where each used to add one.
+
+Still partial, as after a signal: a `recvmsg` with a control buffer, whose size the kernel has already overwritten; a receive with
+`SO_RCVLOWAT`; and sends with flags such as `MSG_ZEROCOPY`, for which the number of calls is visible.
+`tests/state/partial_socket_transfers.c` covers the five calls over two forks, and both resets. It was seen to fail on the old code.
+
 **Vectors.** The trampoline now also continues `writev` and `sendmsg`, with one call for the rest of the current buffer and
 one for the later buffers. A copy of the vector could overflow a small stack. `sendfile` is not continued, because its
 ordinary result on a pipe is partial too, and a further call could block. The extended test failed on the old code.

@@ -18,3 +18,9 @@ a timer or a child, since a reviewer (a model) showed a regression with `receive
 
 The reviewer's `cancelled_receive_counts_as_deadlock` showed a second regression: a cancelled call still counted as waiting
 for 250 ms. The probe now checks each connection. `test_cancelled_receive_is_no_part_of_a_deadlock` failed without that.
+
+**Children and joins** (`orphans_with_child_wait_forever`). A child can make a clone send only through a signal handler, so it now counts
+only if the clone has one that runtimes do not install by default. A futex wait on a private mapping, as in `pthread_join`, is idle.
+The test's clones now have both, and its case `none` was seen to fail on the old code. Whether a handler or a thread in a timed wait
+will ever send is undecidable, and failing such a receive was the first regression above. A `SIGALRM` handler without a pending alarm
+is decidable, but `/proc` does not show `ITIMER_REAL`. It stays open as `orphans_with_alarm_handler_wait_forever`.

@@ -24,3 +24,6 @@ output is received stays failed, although its owner gets every output.
 **Tests.** `test_final_state_stays_when_the_queue_completes_later` and
 `test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds`, both seen to fail on the old code.
 `TaskOutcomeDoesNotChangeAStateThatBecomesFinalDuringTheUpdate` covers the race, and was not run on the old code.
+
+A tester (a model) of area `records` showed the same with `wait_succeeds_before_cancellation_is_recorded` and
+`killed_fork_becomes_succeeded`.

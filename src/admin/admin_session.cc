@@ -11,6 +11,7 @@
 #include "admin/parents/parent_session.h"
 #include "base/condition_variable.h"
 #include "base/sleep.h"
+#include "cluster/member/member_rules.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"
@@ -27,11 +28,6 @@ constexpr Duration kMinReadInterval = 20ms;
 constexpr Duration kMaxReadInterval = 1s;
 // A kill request waits this long for the processes to end. A host that is cut off ends them later.
 constexpr Duration kExitTimeout = 5s;
-
-bool IsServingNestedFork(const proto::MemberRecord& member) {
-  return member.state() != proto::MemberRecord::RUNNING && member.has_usage() &&
-         !member.has_exited();
-}
 
 // Returns an empty name if the attempt never had a host, or the record omits it.
 std::string GetAttemptHost(const proto::MemberRecord& clone, uint32_t attempt) {

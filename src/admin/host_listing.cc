@@ -39,7 +39,8 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
-// Returns the replies of the draining hosts that answer, by host name.
+// Returns the replies of the draining hosts that are up, by host name. One that does not answer can
+// have a task queue or a reservation, and so must not look drained.
 absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(
     ChannelPool& channels, std::vector<KnownHost> hosts) {
   std::erase_if(hosts,
@@ -49,8 +50,9 @@ absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(
   RunInParallel(hosts.size(), kConcurrentCallCount, [&](size_t index) {
     grpc::ClientContext call;
     SetDeadline(call, deadline);
-    proto::Control::Stub(channels.GetChannel(hosts[index].record.host()))
-        .AnnounceDrain(&call, {}, &replies[index]);
+    proto::Control::Stub stub(channels.GetChannel(hosts[index].record.host()));
+    if (!stub.AnnounceDrain(&call, {}, &replies[index]).ok())
+      replies[index].set_task_queue_count(1);
   });
   absl::flat_hash_map<std::string, proto::AnnounceDrainReply> replies_by_name;
   for (size_t index = 0; index < hosts.size(); ++index) {

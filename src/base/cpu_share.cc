@@ -21,10 +21,10 @@ std::optional<double> CpuShare::MeasureUnusedCoreCount(uint32_t host_core_count,
                                                        double interval_seconds) {
   const uint64_t earlier_us =
       std::exchange(cpu_us_, clone_cgroup_.ReadCounters("cpu.stat", {"usage_usec"}));
-  const double used_core_count = static_cast<double>(cpu_us_ - earlier_us) / 1e6 / interval_seconds;
+  used_core_count_ = static_cast<double>(cpu_us_ - earlier_us) / 1e6 / interval_seconds;
   const double fraction = ReadFraction();
   if (fraction >= 1) return std::nullopt;
-  return std::max(fraction * host_core_count - used_core_count, 0.0);
+  return std::max(fraction * host_core_count - used_core_count_, 0.0);
 }
 
 double CpuShare::ReadFraction() const {

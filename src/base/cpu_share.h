@@ -16,12 +16,15 @@ class CpuShare {
   // Returns the mean number of cores that the clone could have taken from other clones since the
   // previous call, `interval_seconds` ago. Returns nothing if it is alone on its host.
   std::optional<double> MeasureUnusedCoreCount(uint32_t host_core_count, double interval_seconds);
+  // Returns the mean number of cores that the clone used in that interval.
+  double GetUsedCoreCount() const { return used_core_count_; }
 
  private:
   double ReadFraction() const;
 
   Cgroup clone_cgroup_;
   uint64_t cpu_us_ = 0;
+  double used_core_count_ = 0;
 };
 
 }  // namespace flockfork

@@ -42,6 +42,9 @@ absl::Status ListHosts(const HostArguments& arguments) {
 }
 
 absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host_name) {
+  // Only its host knows a task queue, whose clones wait this long for a host without a lease.
+  constexpr Duration kQueueHostTimeout = 20s;
+  TimePoint queue_expiry_time;
   std::string previous_load;
   while (true) {
     // Also before the first check: a fork that chose the host before the drain must become visible.
@@ -52,7 +55,12 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
     if (host == hosts.end() || !host->record().is_draining()) {
       return absl::CancelledError(absl::StrCat("the drain of ", host_name, " was canceled"));
     }
+    if (host->is_up()) {
+      queue_expiry_time =
+          host->served_fork_count() > 0 ? Clock::now() + kQueueHostTimeout : TimePoint();
+    }
     if (host->clone_count() + host->served_fork_count() + host->replica_count() == 0) {
+      if (Clock::now() < queue_expiry_time) continue;
       std::cout << host_name << " is drained\n";
       return absl::OkStatus();
     }

@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "base/status.h"
+#include "cluster/host/parent_member.h"
+#include "cluster/host/release_markers.h"
 #include "cluster/launch/fork_record.h"
 #include "store/fork_catalog.h"
 
@@ -19,22 +21,30 @@ absl::Status RecoverParentIfRunning(const ClusterContext& context, ForkTable& ta
       IsSameHost(record.parent_host(), context.this_host)) {
     return absl::OkStatus();
   }
-  FF_ASSIGN_OR_RETURN(const GuestProcess process,
-                      GuestProcess::OpenByPid({record.parent_pid(), record.owner_uid()}));
-  FF_ASSIGN_OR_RETURN(const std::string start_id, process.ReadStartId());
-  if (start_id == record.parent_start_id()) RecoverParent(table, record, process);
+  const auto process = GuestProcess::OpenByPid({record.parent_pid(), record.owner_uid()});
+  if (process.ok() && process->ReadStartId().value_or("-") == record.parent_start_id()) {
+    RecoverParent(table, record, *process);
+    return absl::OkStatus();
+  }
+  const ReleaseMarkers markers(context.config);
+  if (markers.IsReleased(fork_id)) FF_RETURN_IF_ERROR(RecordParentEnd(context.forks, fork_id, {}));
+  markers.RemoveMarker(fork_id);
   return absl::OkStatus();
 }
 
 absl::Status TryRecoverAllParents(const ClusterContext& context, ForkTable& table) {
+  const ReleaseMarkers markers(context.config);
+  std::set<std::string> removed_fork_ids = markers.ListForkIds();
   FF_ASSIGN_OR_RETURN(auto forks,
                       ForkCatalog(context.forks.GetEtcdClient()).ListSummaries(GetStoreDeadline()));
   std::ranges::reverse(forks);
   for (const proto::ForkSummary& fork : forks) {
     if (fork.parent_host() != context.this_host.name()) continue;
+    removed_fork_ids.erase(fork.fork_id());
     absl::Status status = RecoverParentIfRunning(context, table, fork.fork_id());
     if (absl::IsUnavailable(status)) return status;
   }
+  for (const std::string& fork_id : removed_fork_ids) markers.RemoveMarker(fork_id);
   return absl::OkStatus();
 }
 

@@ -10,6 +10,7 @@
 #include "base/socket_io.h"
 #include "cluster/file_guard/file_output_guard.h"
 #include "cluster/guest_error.h"
+#include "cluster/resources/call_cpu_charge.h"
 #include "process/file_credentials.h"
 
 namespace flockfork {
@@ -52,7 +53,11 @@ absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
 }  // namespace
 
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
+  const CallCpuCharge cpu_charge(attempt.GetCgroup());
+  const TimePoint start_time = Clock::now();
   FF_ASSIGN_OR_RETURN(const std::shared_ptr<FurtherProcess> process, StartProcess(call, attempt));
+  cpu_charge.ChargeWork(Clock::now() -
+                        start_time);  // Most of it runs in other threads and in init.
   FF_RETURN_IF_ERROR(call.connection.SendReply());
   const std::jthread exit_reporter([&] {
     const absl::Status outcome = process->WaitForOutcome();
@@ -97,7 +102,8 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
   };
   FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
 
-  absl::Status status = guard.ServeNotifications();
+  CallCpuCharge cpu_charge(attempt.GetCgroup());
+  absl::Status status = guard.ServeNotifications([&] { cpu_charge.ThrottleThread(); });
   if (status.ok()) return status;
   if (further_process == nullptr) {
     attempt.Kill({std::string(status.message()), /*is_retriable=*/false});

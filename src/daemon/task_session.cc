@@ -173,10 +173,11 @@ class CloneSession : public TaskSession {
       : TaskSession(connection),
         worker_(worker),
         verify_clone_(std::move(verify_clone)),
-        cgroup_(std::move(cgroup)) {}
+        cpu_charge_(std::move(cgroup)) {}
 
  private:
   absl::Status ServeCall(const Call& call, const WaitLimit& limit) override {
+    cpu_charge_.ThrottleThread();
     if (call.operation == Operation::kClaimTask) return ServeClaimTask(limit);
     if (call.operation == Operation::kCompleteTask) return ServeCompleteTask(call);
     if (call.operation == Operation::kFailTask) return ServeFailTask(call);
@@ -188,15 +189,7 @@ class CloneSession : public TaskSession {
 
   absl::Status ServeClaimTask(const WaitLimit& limit) {
     const absl::StatusOr<std::optional<TaskWorker::Task>> claim = worker_.ClaimTask(limit);
-    if (!claim.ok()) {
-      const Duration cpu_time = GetThreadCpuTime();
-      // Only a loop of failed claims is charged, so that tasks themselves are never delayed.
-      if (const auto previous_time = std::exchange(failed_claim_cpu_time_, cpu_time)) {
-        const CallCpuCharge cpu_charge(cgroup_, *previous_time);
-      }
-      return SendStatus(claim.status());
-    }
-    failed_claim_cpu_time_.reset();
+    if (!claim.ok()) return SendStatus(claim.status());
     if (!claim->has_value()) return SendReply({.value = task_protocol::kNoTask});
     const TaskWorker::Task& task = **claim;
     absl::Status status = SendReply({.payload_bytes = static_cast<uint32_t>(task.input->GetSize()),
@@ -228,8 +221,7 @@ class CloneSession : public TaskSession {
 
   TaskWorker& worker_;
   const std::function<absl::Status()> verify_clone_;
-  const std::weak_ptr<CloneCgroup> cgroup_;
-  std::optional<Duration> failed_claim_cpu_time_;
+  CallCpuCharge cpu_charge_;
 };
 
 }  // namespace

@@ -383,8 +383,9 @@ void ff_close_cluster(ff_cluster* cluster) {
   CloseTaskSessions(*handle);
   if (handle->grant.member_id == 0 && handle->tasks.queue_id == 0) {
     // Best effort: the daemon also ends the membership when the parent exits.
-    AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
-    NoteParentHandleClosed();
+    const CallResult result =
+        AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
+    NoteParentHandleClosed(handle->grant.fork_id, result.error == 0);
   }
 }
 

@@ -5,7 +5,7 @@
 namespace flockfork::guest {
 
 // Call when this process has obtained a parent's handle, and when it has closed one.
-void NoteParentHandleOpened();
-void NoteParentHandleClosed();
+void NoteParentHandleOpened(const char* fork_id);
+void NoteParentHandleClosed(const char* fork_id, bool has_daemon_answered);
 
 }  // namespace flockfork::guest

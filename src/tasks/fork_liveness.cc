@@ -57,7 +57,7 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
           EAGAIN,
           "the queue timeout expired while etcd was unreachable; check it with `flockfork doctor`");
     }
-    if (state->record.phase() == proto::ForkRecord::QUEUED) WatchQueuedFork(*state);
+    if (IsLaunching(state->record)) WatchQueuedFork(*state);
     queue_deadline_ = GetQueueDeadline(state->record);
     if (MayRunClones(*state)) return true;
     const bool is_abandoned = state->record.kill_cause() == proto::ForkRecord::ABANDONED;
@@ -73,7 +73,8 @@ void ForkLiveness::WatchQueuedFork(const ForkState& state) {
   is_queued_ = true;
   next_read_time_ = Clock::now() + kQueuedReadInterval;
   watch_ = forks_.WatchFork(state.record.fork_id(), [this](const ForkState& current) {
-    is_queued_ = current.record.phase() == proto::ForkRecord::QUEUED;
+    if (current.IsCommitted()) has_started_ = true;
+    is_queued_ = current.record_revision != 0 && IsLaunching(current.record);
   });
 }
 

@@ -44,6 +44,8 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
   standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;
+    TimePoint exit_deadline = TimePoint::max();
+    std::set<std::string> released_fork_ids;
     const auto record_outcomes = [&] {
       for (const std::string& fork_id : queue->GetForkIds()) {
         while (!RecordOutcome(*queue, fork_id).ok())
@@ -56,6 +58,12 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
         is_complete = true;
         record_outcomes();
         queue->ReleaseWorkers();
+        released_fork_ids = queue->GetForkIds();
+        exit_deadline = Clock::now() + 3 * kExitTimeout;
+      }
+      // A clone that has never claimed has no worker that would end it.
+      if (Clock::now() >= exit_deadline) {
+        for (const std::string& id : std::exchange(released_fork_ids, {})) KillRunningClones(id);
       }
       return is_owner_present;
     });

@@ -1,7 +1,7 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
  * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
- * exit_before_receipt|close */
+ * exit_before_receipt|close|nested|started|no_claim */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -139,6 +139,39 @@ static void close_after_last_output(int should_exit) {
   ff_close_cluster(queue);
 }
 
+/* Needs a pool with room for two clones. */
+static void fork_workers_from_exiting_clones(void) {
+  ff_cluster* cluster = NULL;
+  if (fork_clones(2, &cluster) > 0) _exit(fork_workers(1, FF_FORK_ELASTIC, 0) == NULL);
+  expect_clones_succeed(cluster);
+  ff_task task;
+  EXPECT(ff_receive_task_output(queue, &task, 60000) == 1);
+  free(task.data);
+}
+
+/* Needs a pool with room for one clone, which never claims. Prints a line once that has started,
+ * and receives after a line of standard input. */
+static void receive_after_queue_timeout(void) {
+  ff_cluster* occupant = occupy_host();
+  const ff_fork_options options = {.clone_count = 1, .timeout_ms = 60000};
+  const ff_fork_attributes attributes = {
+      .flags = FF_FORK_ELASTIC, .queue_timeout_ms = 12000, .task_queue = &address};
+  ff_cluster* cluster = NULL;
+  if (ff_fork_with_attributes(&options, &attributes, &cluster) != 0)
+    _exit(ff_send_message(cluster, 0, "", 0) != 0 || pause());
+  ff_task task;
+  EXPECT(ff_receive_task_output(queue, &task, 0) == -ETIMEDOUT);
+  EXPECT(ff_send_message(occupant, 1, "", 0) == 0);
+  EXPECT(ff_receive_message(cluster, NULL, NULL, 0, -1) == 0);
+  dprintf(STDOUT_FILENO, "started\n");
+  EXPECT(getchar() != EOF && ff_receive_task_output(queue, &task, 12000) == -ETIMEDOUT);
+}
+
+static void end_clone_without_claim(void) {
+  ff_cluster* cluster = fork_workers(2, 0, 0);
+  EXPECT(receive_output() == 1 && ff_join_clones(cluster, 60000) == 1);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
@@ -152,5 +185,8 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
   if (strcmp(arguments[1], "exit_before_receipt") == 0) close_after_last_output(1);
   if (strcmp(arguments[1], "close") == 0) close_after_last_output(0);
+  if (strcmp(arguments[1], "nested") == 0) fork_workers_from_exiting_clones();
+  if (strcmp(arguments[1], "started") == 0) receive_after_queue_timeout();
+  if (strcmp(arguments[1], "no_claim") == 0) end_clone_without_claim();
   return 0;
 }

@@ -81,12 +81,7 @@ def test_cpu_is_shared_by_user_and_then_by_stated_cores(pool):
 
 
 @pytest.mark.parametrize(
-    ("mode", "amount"),
-    [
-        ("call", 4),
-        ("claim", 4),
-        pytest.param("start-processes", 10**6, marks=pytest.mark.xfail(reason="a known issue")),
-    ],
+    ("mode", "amount"), [("call", 4), ("claim", 4), ("start-processes", 10**6)]
 )
 def test_calls_of_a_clone_leave_another_user_its_cpu_share(pool, mode, amount):
     _, caller_id = pool.start_consumer(FIRST_UID, mode, amount)

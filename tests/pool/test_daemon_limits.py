@@ -1,6 +1,7 @@
 """A daemon at its limit of threads or descriptors refuses or delays work, and keeps running."""
 
 import contextlib
+import errno
 import os
 import resource
 import socket
@@ -113,4 +114,15 @@ def test_allocation_waits_for_memory(create_pool):
         fork.post_command(1, "send_large 1")
         time.sleep(2)
     assert fork.call_parent("receive_large 0")[0] == 0
+    assert pool.get_daemon_pid("host1") == pid
+
+
+def test_message_without_heap_space_fails_alone(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1)
+    assert fork.call_clone(1, "attempt 0") == (1, "")
+    pid = pool.get_daemon_pid("host1")
+    data_kib = int(Path(f"/proc/{pid}/status").read_text().partition("VmData:")[2].split()[0])
+    with lower_limit(pid, resource.RLIMIT_DATA, (data_kib << 10) + (24 << 20)):
+        assert fork.call_clone(1, "send_large 1")[0] == -errno.ENOMEM
     assert pool.get_daemon_pid("host1") == pid

@@ -65,6 +65,28 @@ def test_exit_after_a_restart_lets_read_results_expire(create_pool):
     wait_until(lambda: not pool.read_json("forks"), timeout_seconds=120)
 
 
+def test_release_of_a_handle_without_a_daemon_marks_read_results_as_collected(create_pool):
+    pool = create_pool(2)
+    parents = {}
+    for ending in ("exit(1)", "exit(0)", "cluster.close(); os._exit(1)"):
+        script = READING_PARENT.replace("os._exit(0)", ending)
+        parent = pool.start_command("run", "--", sys.executable, "-c", script)
+        fork_id = parent.stdout.readline().strip()
+        parent_key = f"/flockfork/forks/{fork_id}/members/0"
+        wait_until(lambda key=parent_key: pool.run_etcdctl("store0", "get", "--keys-only", key))
+        parents[fork_id] = parent
+    pool.inject_fault("host0", "kill-daemon")
+    for parent in parents.values():
+        parent.communicate("\n")
+    pool.inject_fault("host0", "restart")
+
+    def is_collected(fork_id):
+        return pool.read_json("inspect", fork_id)["members"][0]["result"]["is_collected"]
+
+    wait_until(lambda: not list(pool.directory.glob("host0/**/handles/*")))
+    assert list(map(is_collected, parents)) == [False, True, True]
+
+
 def test_aborted_fork_frees_the_host_of_its_unfinished_restore(create_pool):
     pool = create_pool(2, settings={"max_clone_count": 1, "source_timeout_seconds": 600})
     pool.add_input_rules("host1", "ip protocol udp counter drop")

@@ -42,6 +42,11 @@ def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     job, _ = client.start_gated_job("--host=host1", "--clone-hosts=host2,host3")
     drain = pool.start_command("drain", "host1")
     assert "1 served forks" in drain.stderr.readline()
+    pool.inject_fault("host1", "isolate")
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
+    time.sleep(1)  # Exceeds the interval at which the command polls.
+    pool.inject_fault("host1", "heal")
+    assert drain.poll() is None
     (tmp_path / "gate").unlink()
     assert read_output(job) == EXPECTED_OUTPUT
     assert drain.wait(timeout=60) == 0

@@ -62,6 +62,10 @@ def test_final_state_stays_when_the_queue_completes_later(shared_pool):
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
 
 
+def test_complete_open_queue_ends_a_clone_that_never_claimed(shared_pool):
+    shared_pool.run_guest("standalone_queue", "no_claim")
+
+
 def test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds(create_pool):
     pool = create_pool(2)
     guest = pool.start_guest("standalone_queue", "close")

@@ -179,7 +179,7 @@ def test_python_withdraws_from_a_barrier_and_notices_that_no_sender_remains(shar
 
 
 ORPHANED_RECEIVERS = """
-import errno, os, signal, sys, threading, time, flockfork
+import ctypes, errno, os, signal, subprocess, sys, threading, time, flockfork
 cluster = flockfork.fork(2, timeout=60)
 if not cluster.is_clone:
     print(cluster.fork_id, flush=True)
@@ -193,6 +193,12 @@ if sys.argv[1] == "alarm":
 target = send_late if sys.argv[1] == "thread" else threading.Event().wait
 thread = threading.Thread(target=target)
 thread.start()
+if sys.argv[1] == "child":
+    signal.signal(signal.SIGCHLD, lambda *arguments: send_late())
+subprocess.Popen(["sleep", "3" if sys.argv[1] == "child" else "infinity"])
+libc, native_thread, semaphore = ctypes.CDLL(None), ctypes.c_ulong(), (ctypes.c_long * 4)()
+libc.pthread_create(ctypes.byref(native_thread), None, libc.sem_wait, semaphore)
+threading.Thread(target=libc.pthread_join, args=(native_thread, None)).start()
 try:
     print(cluster.receive_message()[1].decode(), flush=True)
     thread.join(None if target is send_late else 0)
@@ -202,7 +208,7 @@ os._exit(0)
 """
 
 
-@pytest.mark.parametrize("sender", ["none", "thread", "alarm"])
+@pytest.mark.parametrize("sender", ["none", "thread", "alarm", "child"])
 def test_receives_of_orphans_fail_only_if_no_thread_can_send(shared_pool, sender):
     expected = "EHOSTDOWN" if sender == "none" else "received"
     command = [sys.executable, "-c", ORPHANED_RECEIVERS, sender]

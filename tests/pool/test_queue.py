@@ -275,3 +275,24 @@ def test_queue_timeout_ends_the_wait_for_a_host_that_does_not_answer(create_pool
     parent.wait(timeout=60)
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")
     assert "the queue timeout of 0.5 s expired" in pool.read_daemon_log("host0")
+
+
+def test_exited_clones_leave_their_hosts_to_their_nested_forks(pool):
+    pool.run_guest("standalone_queue", "nested")
+
+
+def test_started_fork_reports_no_queue_timeout_without_etcd(create_pool):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    guest = pool.start_guest("standalone_queue", "started")
+    assert guest.stdout.readline() == "started\n"
+    pool.inject_fault("store0,store1", "kill")
+    error_text = guest.communicate("\n", timeout=120)[1]
+    assert guest.returncode == 0, error_text
+
+
+def test_failed_fork_keeps_no_long_host_list_in_etcd(pool):
+    script = "import flockfork; flockfork.fork(1, timeout=60, clone_hosts='n' + '[a,b,c,d]' * 6)"
+    result = pool.run_command("run", "--", sys.executable, "-c", script, check=False)
+    assert "usable hosts" in result.stderr
+    records = pool.run_etcdctl("store0", "get", "--prefix", "/flockfork/forks/", errors="replace")
+    assert "usable hosts" in records and "nabcdab" not in records

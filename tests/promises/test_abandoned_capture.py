@@ -4,14 +4,12 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from local_pool import wait_until
 
 from promises.history import History, read_events
 from promises.resources import count_resources
 
 
-@pytest.mark.xfail(reason="a known issue of the README", raises=AssertionError, strict=False)
 def test_nested_fork_that_lacks_pages_leaves_nothing_behind(create_pool, create_client):
     settings = {"standby": False, "transport.prefetch": False, "source_timeout_seconds": 8}
     pool = create_pool(3, settings=settings, link_mbit=20)

@@ -16,9 +16,11 @@
 // The kernel's limit of Landlock layers in one domain.
 #define FF_MAX_LANDLOCK_LAYER_COUNT 16
 
-// Offsets into the TransferFrame at %rsp (stopped_thread.cc), and its size with the red zone.
-#define FF_TRANSFER_RETURN_ADDRESS 8
+// The TransferFrame of partial_transfer.cc: its size with the red zone above it, and its offsets.
+#define FF_TRANSFER_FRAME_BYTES 256
 #define FF_TRANSFER_ORIGINAL_ARGUMENTS 16
-#define FF_TRANSFER_FIRST_CALL_BYTES 32
-#define FF_TRANSFER_SECOND_CALL 40
-#define FF_TRANSFER_FRAME_BYTES 320
+#define FF_TRANSFER_NEXT_CALL 64
+#define FF_TRANSFER_VECTOR 96
+#define FF_TRANSFER_POLL_ENTRY 112
+#define FF_TRANSFER_TIMEOUT_MS 120
+#define FF_TRANSFER_READABLE_BYTES 124

@@ -6,6 +6,8 @@
 
 #include "checkpoint/agent/trampoline_frame.h"
 
+#define FIONREAD 0x541b
+#define POLLOUT 0x4
 #define CLONE_VM 0x100
 #define CLONE_VFORK 0x4000
 #define CLONE_UNTRACED 0x800000
@@ -120,29 +122,72 @@ recover:
   pop %r11
   iretq  // Loads %rip, the flags and %rsp at once, without writing to the thread's red zone.
 
-// Transfers the rest of a buffer, and then with a second call any further buffers of a vector.
-// Returns the total count as if from the original call. pthread_cancel unwinds it.
+// Transfers the bytes that remain in the TransferFrame at %rsp, and returns the total count as if from
+// the original call. A signal handler, a timeout or an error ends it. pthread_cancel unwinds it.
 entry flockfork_transfer_trampoline
   .cfi_startproc
   .cfi_def_cfa_offset FF_TRANSFER_FRAME_BYTES
-  .cfi_offset %rip, FF_TRANSFER_RETURN_ADDRESS - FF_TRANSFER_FRAME_BYTES
-1:
+  .cfi_offset %rip, 8 - FF_TRANSFER_FRAME_BYTES
   syscall
   test %rax, %rax
-  js 2f
+  js .Lreturn_total
+.Lwait_for_socket:
+  cmpw $0, FF_TRANSFER_POLL_ENTRY + 4(%rsp)
+  je .Ltransfer_buffer
+  lea FF_TRANSFER_POLL_ENTRY(%rsp), %rdi
+  mov $1, %esi
+  movslq FF_TRANSFER_TIMEOUT_MS(%rsp), %rdx
+  mov $SYS_poll, %eax
+  syscall
+  test %rax, %rax
+  jle .Lreturn_total
+  cmpw $POLLOUT, FF_TRANSFER_POLL_ENTRY + 6(%rsp)
+  je .Ltransfer_buffer
+  cmpw $POLLOUT, FF_TRANSFER_POLL_ENTRY + 4(%rsp)
+  je .Lreturn_total
+  mov FF_TRANSFER_POLL_ENTRY(%rsp), %edi
+  mov $FIONREAD, %esi
+  lea FF_TRANSFER_READABLE_BYTES(%rsp), %rdx
+  movl $0, (%rdx)
+  mov $SYS_ioctl, %eax
+  syscall
+  cmpl $0, (%rdx)
+  je .Lreturn_total
+.Ltransfer_buffer:
+  mov FF_TRANSFER_NEXT_CALL(%rsp), %rax
+  mov FF_TRANSFER_POLL_ENTRY(%rsp), %edi
+  mov FF_TRANSFER_NEXT_CALL + 8(%rsp), %rsi
+  mov FF_TRANSFER_NEXT_CALL + 16(%rsp), %rdx
+  mov FF_TRANSFER_NEXT_CALL + 24(%rsp), %r10
+  xor %r8d, %r8d
+  xor %r9d, %r9d
+  syscall
+  test %rax, %rax
+  jle .Lreturn_total
   add %rax, (%rsp)
-  cmp FF_TRANSFER_FIRST_CALL_BYTES(%rsp), %rax
-  jne 2f
-  movq $-1, FF_TRANSFER_FIRST_CALL_BYTES(%rsp)
-  mov FF_TRANSFER_SECOND_CALL(%rsp), %rax
-  mov FF_TRANSFER_SECOND_CALL + 8(%rsp), %rsi
-  mov FF_TRANSFER_SECOND_CALL + 16(%rsp), %rdx
-  jmp 1b
-2:
+  cmp %rax, %rdx
+  jne .Lreturn_total
+.Lselect_next_buffer:
+  subq $1, FF_TRANSFER_VECTOR + 8(%rsp)
+  jb .Lreturn_total
+  mov FF_TRANSFER_VECTOR(%rsp), %rax
+  addq $16, FF_TRANSFER_VECTOR(%rsp)
+  mov (%rax), %rsi
+  mov 8(%rax), %rdx
+  mov %rsi, FF_TRANSFER_NEXT_CALL + 8(%rsp)
+  mov %rdx, FF_TRANSFER_NEXT_CALL + 16(%rsp)
+  test %rdx, %rdx
+  jz .Lselect_next_buffer
+  jmp .Lwait_for_socket
+.Lreturn_total:
   mov (%rsp), %rax
-  mov FF_TRANSFER_ORIGINAL_ARGUMENTS(%rsp), %rsi
-  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 8(%rsp), %rdx
-  mov FF_TRANSFER_RETURN_ADDRESS(%rsp), %rcx
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS(%rsp), %rdi
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 8(%rsp), %rsi
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 16(%rsp), %rdx
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 24(%rsp), %r10
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 32(%rsp), %r8
+  mov FF_TRANSFER_ORIGINAL_ARGUMENTS + 40(%rsp), %r9
+  mov 8(%rsp), %rcx
   .cfi_register %rip, %rcx
   add $FF_TRANSFER_FRAME_BYTES, %rsp
   .cfi_def_cfa_offset 0

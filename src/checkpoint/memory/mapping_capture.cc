@@ -12,7 +12,7 @@
 #include "checkpoint/refusal.h"
 #include "process/file_identity.h"
 #include "process/limits.h"
-#include "process/tracee.h"
+#include "process/remote_memory.h"
 
 namespace flockfork {
 namespace {
@@ -62,9 +62,8 @@ class GuestMemory : public ByteSource {
     if (ReadAvailableBytes(memory_file_.Get(), offset, destination) == destination.size()) {
       return absl::OkStatus();
     }
-    if (Tracee(pid_).ReadMemory(offset, destination.data(), destination.size()).ok()) {
-      return absl::OkStatus();
-    }
+    FF_ASSIGN_OR_RETURN(const size_t read_bytes, ReadMemoryUntilExit(pid_, offset, destination));
+    if (read_bytes == destination.size()) return absl::OkStatus();
     return MakeRefusal(
         "%d bytes at address %#x must be copied and are unreadable; remove guard regions there, "
         "and in a clone make shared and "

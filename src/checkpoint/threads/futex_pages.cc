@@ -9,6 +9,7 @@
 
 #include "base/page.h"
 #include "checkpoint/threads/stopped_thread.h"
+#include "process/remote_memory.h"
 
 namespace flockfork {
 namespace {
@@ -36,10 +37,17 @@ std::vector<uint64_t> FindFutexesInRegisters(const user_regs_struct& registers) 
   }
 }
 
+template <typename Value>
+bool ReadGuestValue(pid_t pid, uint64_t address, Value& value) {
+  const std::span bytes = std::as_writable_bytes(std::span(&value, 1));
+  return ReadFetchedMemory(pid, address, bytes) == sizeof value ||
+         ReadMemoryUntilExit(pid, address, bytes).value_or(0) == sizeof value;
+}
+
 // Like the kernel, stops at an unreadable entry or after ROBUST_LIST_LIMIT entries.
-std::vector<uint64_t> FindRobustListWords(const Tracee& tracee, uint64_t head_address) {
+std::vector<uint64_t> FindRobustListWords(pid_t pid, uint64_t head_address) {
   robust_list_head head{};
-  if (!tracee.ReadMemory(head_address, &head, sizeof head).ok()) return {};
+  if (!ReadGuestValue(pid, head_address, head)) return {};
   std::vector<uint64_t> addresses;
   if (head.list_op_pending != nullptr) {
     addresses.push_back(reinterpret_cast<uint64_t>(head.list_op_pending) + head.futex_offset);
@@ -50,7 +58,7 @@ std::vector<uint64_t> FindRobustListWords(const Tracee& tracee, uint64_t head_ad
     if (entry_address == head_address) break;
     addresses.insert(addresses.end(),
                      {head_address, entry_address, entry_address + head.futex_offset});
-    if (!tracee.ReadMemory(entry_address, &entry_address, sizeof entry_address).ok()) break;
+    if (!ReadGuestValue(pid, entry_address, entry_address)) break;
   }
   return addresses;
 }
@@ -68,7 +76,7 @@ std::set<uint64_t> FindFutexPages(const user_regs_struct& registers) {
 }
 
 std::set<uint64_t> FindRobustListPages(pid_t pid, uint64_t head_address) {
-  return ToPageAddresses(FindRobustListWords(Tracee(pid), head_address));
+  return ToPageAddresses(FindRobustListWords(pid, head_address));
 }
 
 void RemoveUnwritableFutexPages(std::span<const GuestMapping> mappings,

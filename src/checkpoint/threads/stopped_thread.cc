@@ -1,18 +1,12 @@
 #include "checkpoint/threads/stopped_thread.h"
 
 #include <linux/rseq.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <cstring>
-#include <string>
-#include <vector>
 
-#include "base/page.h"
-#include "checkpoint/agent/trampoline_frame.h"
-#include "checkpoint/agent/trampolines.h"
+#include "checkpoint/threads/partial_transfer.h"
 #include "checkpoint/threads/restarted_call.h"
 
 namespace flockfork {
@@ -47,73 +41,6 @@ void RewindSyscall(user_regs_struct& registers, uint64_t number) {
   registers.rax = number;
   registers.rip -= kSyscallInstructionBytes;
   registers.orig_rax = kNoSyscall;
-}
-
-// What the transfer trampoline reads, followed by the operands of its calls.
-struct TransferFrame {
-  uint64_t transferred_bytes, return_address, original_rsi, original_rdx;
-  uint64_t first_call_bytes = UINT64_MAX;  // The result after which the second call is made.
-  uint64_t second_rax = 0, second_rsi = 0, second_rdx = 0;
-  AddressRange first_buffer;  // An iovec.
-  msghdr first_message{}, second_message{};
-};
-static_assert(offsetof(TransferFrame, return_address) == FF_TRANSFER_RETURN_ADDRESS);
-static_assert(offsetof(TransferFrame, original_rsi) == FF_TRANSFER_ORIGINAL_ARGUMENTS);
-static_assert(offsetof(TransferFrame, first_call_bytes) == FF_TRANSFER_FIRST_CALL_BYTES);
-static_assert(offsetof(TransferFrame, second_rax) == FF_TRANSFER_SECOND_CALL);
-static_assert(sizeof(TransferFrame) + 128 == FF_TRANSFER_FRAME_BYTES);
-
-msghdr MakeMessage(uint64_t vector_address, uint64_t buffer_count) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to the guest.
-  return {.msg_iov = reinterpret_cast<iovec*>(vector_address), .msg_iovlen = buffer_count};
-}
-
-// If `registers` are those of a write or send that is about to return a part of its bytes, gives
-// them and `frame`, which is to lie at their %rsp, the arguments for the rest. A receive is not
-// continued, because a further call could consume the socket's error, which a sum cannot report.
-bool PrepareRemainingTransfer(const Tracee& tracee, user_regs_struct& registers,
-                              TransferFrame& frame) {
-  const uint64_t number = registers.orig_rax;
-  uint64_t skipped_bytes = registers.rax;
-  if (static_cast<int64_t>(skipped_bytes) <= 0) return false;
-  if (number == SYS_write || number == SYS_sendto) {
-    registers.rsi += skipped_bytes;
-    registers.rdx -= skipped_bytes;
-    return skipped_bytes < frame.original_rdx;
-  }
-  msghdr message = MakeMessage(registers.rsi, registers.rdx);
-  if (number != SYS_writev &&
-      (number != SYS_sendmsg || !tracee.ReadMemory(registers.rsi, &message, sizeof message).ok())) {
-    return false;
-  }
-  const auto vector_address = reinterpret_cast<uint64_t>(message.msg_iov);
-  std::vector<AddressRange> buffers(std::min<size_t>(message.msg_iovlen, UIO_MAXIOV));
-  if (!tracee.ReadMemory(vector_address, buffers.data(), buffers.size() * sizeof(iovec)).ok()) {
-    return false;
-  }
-  size_t index = 0;
-  while (index < buffers.size() && skipped_bytes >= buffers[index].size_bytes) {
-    skipped_bytes -= buffers[index++].size_bytes;
-  }
-  if (index == buffers.size()) return false;
-  frame.first_buffer = {buffers[index].address + skipped_bytes,
-                        buffers[index].size_bytes - skipped_bytes};
-  if (++index < buffers.size()) frame.first_call_bytes = frame.first_buffer.size_bytes;
-  registers.rsi = registers.rsp + offsetof(TransferFrame, first_buffer);
-  frame.second_rax = number;
-  frame.second_rsi = vector_address + index * sizeof(iovec);
-  frame.second_rdx = buffers.size() - index;
-  if (number == SYS_writev) {
-    registers.rdx = 1;
-    return true;
-  }
-  // The first byte has carried the control messages.
-  frame.first_message = MakeMessage(registers.rsi, 1);
-  frame.second_message = MakeMessage(frame.second_rsi, frame.second_rdx);
-  registers.rsi = registers.rsp + offsetof(TransferFrame, first_message);
-  frame.second_rsi = registers.rsp + offsetof(TransferFrame, second_message);
-  frame.second_rdx = registers.rdx;
-  return true;
 }
 
 void MakeSyscallRestart(const Tracee& tracee, user_regs_struct& registers) {
@@ -153,21 +80,13 @@ absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, Tim
 }
 
 void StoppedThread::ContinuePartialTransfer(pid_t pid, uint64_t query_address) {
-  TransferFrame frame{registers_.rax, registers_.rip, registers_.rsi, registers_.rdx};
-  user_regs_struct registers = registers_;
-  registers.rsp -= FF_TRANSFER_FRAME_BYTES;
-  if (!PrepareRemainingTransfer(tracee_, registers, frame)) return;
-  const std::string_view own_code(flockfork_transfer_trampoline, flockfork_transfer_trampoline_end);
-  const uint64_t address = reinterpret_cast<uint64_t>(own_code.data()) +
-                           (query_address - GetTrampolines().query_address);
-  registers.rax = kRestartUnlessHandlerRuns;
-  registers.rip = address + kSyscallInstructionBytes;
-  std::string code(own_code.size(), '\0');
-  if (tracee_.ReadMemory(address, code.data(), code.size()).ok() && code == own_code &&
-      tracee_.WriteMemory(registers.rsp, &frame, sizeof frame).ok() &&
-      tracee_.SetRegisters(registers).ok()) {
-    registers_ = registers;
-  }
+  auto registers = PrepareTransferContinuation(pid, tracee_, registers_, query_address);
+  if (!registers) return;
+  // The trampoline's first call has no effect, but fails if a signal handler runs before it.
+  registers->orig_rax = SYS_getpid;
+  registers->rax = kRestartUnlessHandlerRuns;
+  registers->rip += kSyscallInstructionBytes;
+  if (tracee_.SetRegisters(*registers).ok()) registers_ = *registers;
 }
 
 // The kernel would abort the sequence when the thread continues, but not once it has seen the

@@ -10,11 +10,8 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "process/raw_clone.h"
 #include "process/raw_syscall.h"
-
-// glibc's clone(2) under the name that no sanitizer intercepts. They would treat it as fork(2).
-// NOLINTNEXTLINE(*-reserved-identifier,*-identifier-naming,cert-dcl*)
-extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
 
 namespace flockfork {
 namespace {

@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <linux/audit.h>
 #include <sys/ioctl.h>
-#include <sys/uio.h>
 
 #include <climits>
 
@@ -12,6 +11,7 @@
 #include "base/procfs.h"
 #include "cluster/file_guard/guest_path.h"
 #include "cluster/guest_error.h"
+#include "process/remote_memory.h"
 
 namespace flockfork {
 namespace {
@@ -22,22 +22,25 @@ using Kind = FileOperation::Kind;
 // The link to the directory that restore/process_restore.cc substitutes for a missing one.
 constexpr char kMissingDirectoryLink[] = "/flockfork (deleted)";
 
-// Returns fewer bytes than `size_bytes` if the range ends in unmapped memory. Unlike a read of
-// /proc/PID/mem, this waits for pages that the clone has not fetched.
-absl::StatusOr<std::string> ReadMemory(pid_t tid, uint64_t address, size_t size_bytes) {
+// Returns fewer bytes than `size_bytes` if the range ends in unmapped memory. Waits for pages that
+// the clone has not fetched, unless `is_string` is set and a null byte precedes them.
+absl::StatusOr<std::string> ReadMemory(pid_t tid, uint64_t address, size_t size_bytes,
+                                       bool is_string = false) {
   std::string bytes(size_bytes, '\0');
-  const iovec local{bytes.data(), size_bytes};
-  const iovec remote{reinterpret_cast<void*>(address), size_bytes};
-  const ssize_t read_bytes = process_vm_readv(tid, &local, 1, &remote, 1, /*flags=*/0);
-  if (read_bytes < 0 && errno != EFAULT) return MakeErrnoError("process_vm_readv failed");
-  bytes.resize(std::max<ssize_t>(read_bytes, 0));
+  const std::span destination = std::as_writable_bytes(std::span(bytes));
+  size_t read_bytes = ReadFetchedMemory(tid, address, destination);
+  if (read_bytes < size_bytes && !(is_string && bytes.find('\0') < read_bytes)) {
+    FF_ASSIGN_OR_RETURN(read_bytes, ReadMemoryUntilExit(tid, address, destination));
+  }
+  bytes.resize(read_bytes);
   return bytes;
 }
 
 // Returns InvalidArgument for arguments that the kernel would reject too.
 absl::StatusOr<std::filesystem::path> ReadPath(pid_t tid, int directory_fd, uint64_t address,
                                                const std::string& working_directory) {
-  FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemory(tid, address, PATH_MAX));
+  FF_ASSIGN_OR_RETURN(const std::string bytes,
+                      ReadMemory(tid, address, PATH_MAX, /*is_string=*/true));
   const size_t length = bytes.find('\0');
   if (length == 0 || length == std::string::npos) return absl::InvalidArgumentError("no path");
   const std::filesystem::path path = bytes.substr(0, length);
@@ -179,7 +182,7 @@ absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_li
                          std::move(policy), std::move(background_processes));
 }
 
-absl::Status FileOutputGuard::ServeNotifications() {
+absl::Status FileOutputGuard::ServeNotifications(const std::function<void()>& throttle) {
   while (true) {
     pollfd entry{.fd = listener_.Get(), .events = POLLIN};
     if (TEMP_FAILURE_RETRY(poll(&entry, 1, BackgroundProcesses::kCheckInterval.count())) < 0) {
@@ -191,6 +194,7 @@ absl::Status FileOutputGuard::ServeNotifications() {
     seccomp_notif notification{};
     if (ioctl(listener_.Get(), SECCOMP_IOCTL_NOTIF_RECV, &notification) == 0) {
       FF_RETURN_IF_ERROR(ServeNotification(notification));
+      throttle();
     } else if (errno != ENOENT && errno != EINTR) {  // ENOENT: a signal has ended the call.
       return MakeErrnoError("SECCOMP_IOCTL_NOTIF_RECV failed");
     }

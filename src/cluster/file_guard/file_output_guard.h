@@ -27,7 +27,8 @@ class FileOutputGuard {
   // Returns OK when no process uses the filter any more. Returns an error when a process is about
   // to write a forbidden file. Its system call then waits until the guard is destroyed.
   // Also fails if background processes do not end, as BackgroundProcesses defines.
-  absl::Status ServeNotifications();
+  // Calls `throttle` after each notification.
+  absl::Status ServeNotifications(const std::function<void()>& throttle);
 
   // Forwards the operations of `mode` to a delegate, and returns its end of the socket.
   absl::StatusOr<UniqueFd> EnableDelegation(file_delegation::Mode mode) {

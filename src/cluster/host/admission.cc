@@ -7,6 +7,8 @@
 namespace flockfork {
 namespace {
 
+constexpr Duration kRefusalLifetime = 15s;
+
 bool IsOnlyStandby(const Resources& resources) {
   return resources.image_bytes > 0 && resources.clone_count == 0;
 }
@@ -20,7 +22,10 @@ absl::Status Admission::Allocation::Resize(const Resources& demand, const ImageI
   if (next.memory_bytes > current.memory_bytes) admission_.MeasureForeignBytes();
   current.memory_bytes += admission_.foreign_bytes_;
   next.memory_bytes += admission_.foreign_bytes_;
-  FF_RETURN_IF_ERROR(CheckCapacity(admission_.capacity_, current, next));
+  if (absl::Status status = CheckCapacity(admission_.capacity_, current, next); !status.ok()) {
+    admission_.NoteRefusal(demand);
+    return status;
+  }
   FF_RETURN_IF_ERROR(CheckStandbyLimit(demand, image));
   ApplyDemand(demand, image);
   return absl::OkStatus();
@@ -43,12 +48,18 @@ HostUsage Admission::Allocation::ComputeUsageAfterResize(const Resources& demand
 absl::Status Admission::Allocation::CheckStandbyLimit(const Resources& demand,
                                                       const ImageIdentity& image) const {
   HostUsage usage = admission_.standby_usage_;
-  if (!IsOnlyStandby(demand) || resources_.image_bytes > 0 || usage.GetTotal().image_bytes == 0) {
-    return absl::OkStatus();
-  }
+  if (!IsOnlyStandby(demand) || resources_.image_bytes > 0) return absl::OkStatus();
+  const bool is_first_standby = usage.GetTotal().image_bytes == 0;
   usage.AddResources(demand, image);
+  // Standbys do not pass through the queue, so a series of them would starve that clone.
+  if (Clock::now() < admission_.refusal_expiry_time_ &&
+      usage.GetTotal().memory_bytes + admission_.refused_clone_bytes_ >
+          admission_.capacity_.memory_bytes) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "short of memory: a waiting clone needs %d MiB", admission_.refused_clone_bytes_ >> 20));
+  }
   const uint64_t max_bytes = admission_.capacity_.memory_bytes / 2;
-  if (usage.GetTotal().image_bytes <= max_bytes) return absl::OkStatus();
+  if (is_first_standby || usage.GetTotal().image_bytes <= max_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "short of memory: the images of several standbys are limited to %d MiB", max_bytes >> 20));
 }
@@ -65,6 +76,15 @@ void Admission::Allocation::ApplyDemand(const Resources& demand, const ImageIden
     admission_.on_memory_change_(total.memory_bytes - total.image_bytes +
                                  admission_.foreign_bytes_);
   }
+}
+
+void Admission::NoteRefusal(const Resources& demand) {
+  if (demand.clone_count == 0 || demand.memory_bytes > capacity_.memory_bytes ||
+      (demand.memory_bytes < refused_clone_bytes_ && Clock::now() < refusal_expiry_time_)) {
+    return;
+  }
+  refused_clone_bytes_ = demand.memory_bytes;
+  refusal_expiry_time_ = Clock::now() + kRefusalLifetime;
 }
 
 // A lower bound, because it takes all allocated memory for resident.

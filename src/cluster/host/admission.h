@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
 #include "cluster/placement/capacity.h"
 
 namespace flockfork {
@@ -66,6 +67,7 @@ class Admission {
   uint32_t CountLiveClones() const;
 
  private:
+  void NoteRefusal(const Resources& demand) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MeasureForeignBytes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Resources capacity_;
@@ -76,6 +78,9 @@ class Admission {
   mutable absl::Mutex mutex_;
   HostUsage usage_ ABSL_GUARDED_BY(mutex_);
   HostUsage standby_usage_ ABSL_GUARDED_BY(mutex_);  // The part for images without a clone.
+  // The memory of the largest clone that this host has refused recently, and that may return.
+  uint64_t refused_clone_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint refusal_expiry_time_ ABSL_GUARDED_BY(mutex_);
   uint64_t foreign_bytes_ ABSL_GUARDED_BY(mutex_) =
       0;  // Of the capacity, held by other processes at the last admission.
 };

@@ -67,6 +67,19 @@ TEST_F(AdmissionTest, StandbysOfSeveralParentsLeaveRoomForAClone) {
   EXPECT_TRUE(other_parent.Resize(standby, {.parent_key = 2}).ok());
 }
 
+TEST_F(AdmissionTest, NewStandbysLeaveRoomForARefusedClone) {
+  const Resources standby = ComputeForkResources({.image_bytes = 2 * kGibibyte}, /*clone_count=*/0);
+  const Resources large_clone = ComputeForkResources({.memory_bytes = 7 * kGibibyte}, 1);
+  Admission::Allocation allocation(admission_);
+  Admission::Allocation clone(admission_);
+  ASSERT_TRUE(allocation.Resize(standby).ok());
+  ASSERT_FALSE(clone.Resize(large_clone).ok());
+  allocation.ForceResize({});
+  EXPECT_FALSE(allocation.Resize(standby).ok());
+  EXPECT_TRUE(allocation.Resize(ComputeForkResources({.image_bytes = 1 << 20}, 0)).ok());
+  EXPECT_TRUE(clone.Resize(large_clone).ok());
+}
+
 TEST_F(AdmissionTest, ShrinkingAndDestructionReturnCapacity) {
   {
     Admission::Allocation allocation(admission_);

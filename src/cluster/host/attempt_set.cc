@@ -22,13 +22,21 @@ void AttemptSet::StartAttempt(std::shared_ptr<CloneAttempt> attempt,
 }
 
 void AttemptSet::RunAttempt(std::shared_ptr<CloneAttempt> attempt) {
-  const std::shared_ptr<void> exit_note = attempt->WaitAndRecordExit();
+  uint32_t ended_count = 0;
+  // A nested fork can be waiting for the cores of the clone that has made it.
+  const std::shared_ptr<void> exit_note = attempt->WaitAndRecordExit([&] {
+    ended_count = 1;
+    allocation_.ForceUpdateUsage([](ForkUsage& usage) { ++usage.ended_clone_count; });
+  });
   {
     const absl::MutexLock lock(&mutex_);
     std::erase(attempts_, attempt);
   }
   attempt.reset();
-  allocation_.RemoveClone();
+  allocation_.ForceUpdateUsage([&](ForkUsage& usage) {
+    --usage.clone_count;
+    usage.ended_clone_count -= ended_count;
+  });
 }
 
 void AttemptSet::KillFencedAttempts(const ForkState& state) const {

@@ -131,7 +131,7 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::RestoreFurtherProc
   return further;
 }
 
-std::shared_ptr<void> CloneAttempt::WaitAndRecordExit() {
+std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()>& on_hold) {
   GetMetrics().running_clones.Increment();
   AttemptOutcome outcome = WaitForOutcome();
   if (outcome.is_retriable)
@@ -150,7 +150,7 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit() {
               identity.attempt,
               outcome.failure_reason.empty() ? "success" : outcome.failure_reason);
 
-  WaitForNamespaceHolds(outcome);
+  WaitForNamespaceHolds(outcome, on_hold);
   process_->KillNamespace();
   log_->FinishLog();
   std::shared_ptr<void> exit_note = context_.admission.NoteExitedClone();
@@ -160,7 +160,8 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit() {
 }
 
 // The member's outcome does not wait for the holds.
-void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
+void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome,
+                                         const std::function<void()>& on_hold) {
   {
     const absl::MutexLock lock(&mutex_);
     if (!IsNamespaceHeld()) return;
@@ -179,6 +180,7 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome) {
                    status.ToString());
     }
   }
+  on_hold();
   RecordOutcome(outcome, /*has_exited=*/false);
   const absl::MutexLock lock(&mutex_);
   while (IsNamespaceHeld()) changed_.WaitUntil(mutex_, TimePoint::max());
@@ -289,7 +291,7 @@ void CloneAttempt::Kill(AttemptOutcome outcome) {
 
 void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome) {
   absl::ReleasableMutexLock lock(&mutex_);
-  if (!has_exited_ || !IsNamespaceHeld()) {
+  if (!IsNamespaceHeld() || (!has_exited_ && !member_->HasCommitted())) {
     lock.Release();
     Kill(std::move(outcome));
     return;

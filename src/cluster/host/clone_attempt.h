@@ -41,11 +41,12 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   void ReleaseProcess();
   // Also commits standard output if that is the result. Retries the store until it succeeds.
   // Returns the result of Admission::NoteExitedClone.
-  std::shared_ptr<void> WaitAndRecordExit();
+  // Calls `on_hold` if the namespace outlives the clone; see HoldNamespace.
+  std::shared_ptr<void> WaitAndRecordExit(const std::function<void()>& on_hold);
 
   // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
-  // The same, but once the clone has exited by itself, the snapshots of its running forks stay.
+  // The same, but once the clone has committed or exited, the snapshots of its running forks stay.
   void KillExceptSnapshots(AttemptOutcome outcome);
 
   // Returns the usage so far, with that of descendants and further processes.
@@ -85,7 +86,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return hold_count_ > 0 && (!kill_outcome_ || spares_snapshots_);
   }
-  void WaitForNamespaceHolds(const AttemptOutcome& outcome);
+  void WaitForNamespaceHolds(const AttemptOutcome& outcome, const std::function<void()>& on_hold);
   absl::StatusOr<size_t> ReadStandardOutput(std::span<std::byte> buffer);
   void RecordOutcome(const AttemptOutcome& outcome, bool has_exited);
 

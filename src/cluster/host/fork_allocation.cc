@@ -13,7 +13,10 @@ Resources ComputeDemand(const ForkUsage& usage) {
   // The snapshot shares the parent's memory, which no clone may be promised.
   if (usage.has_snapshot) return {usage.demand.image_bytes, 0, 1};
   if (usage.clone_count == 0 && !usage.IsStandby()) return {};
-  return ComputeForkResources(usage.demand, usage.clone_count);
+  Resources demand =
+      ComputeForkResources(usage.demand, usage.clone_count - usage.ended_clone_count);
+  demand.memory_bytes = ComputeForkResources(usage.demand, usage.clone_count).memory_bytes;
+  return demand;
 }
 
 }  // namespace

@@ -17,8 +17,9 @@ struct ForkUsage {
   ImageIdentity GetImageIdentity() const { return {demand.parent_key, file_number}; }
 
   CloneDemand demand;
-  uint64_t file_number = 0;  // See ImageIdentity.
-  uint32_t clone_count = 0;  // Reserved, or released and not yet recorded as exited.
+  uint64_t file_number = 0;        // See ImageIdentity.
+  uint32_t clone_count = 0;        // Reserved, or released and not yet recorded as exited.
+  uint32_t ended_clone_count = 0;  // Those of which only the snapshots of nested forks remain.
   bool is_standby = false;
   bool has_snapshot = false;
 };

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "base/status.h"
+#include "cluster/host/release_markers.h"
 
 namespace flockfork {
 namespace {
@@ -51,12 +52,18 @@ void ParentMember::RecordProgressUntilEnd(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "ff-parent");
   std::array<pollfd, 2> events{{{.fd = close_event_.Get(), .events = POLLIN},
                                 {.fd = process_.GetPidfd(), .events = POLLIN}}};
+  const std::string& fork_id = member_->GetIdentity().fork_id;
+  const ReleaseMarkers markers(context_.config);
+  markers.CreateMarker(fork_id, process_.uid);
   std::optional<AttemptOutcome> outcome;
   while (!stop_token.stop_requested()) {
     poll(events.data(), outcome ? 0 : events.size(), kStepIntervalMs);
     if (!outcome) outcome = DetermineOutcome();
     if (absl::IsUnavailable(member_->RecordReadResults())) continue;
-    if (outcome && !absl::IsUnavailable(RecordEnd(*outcome))) break;
+    if (outcome && !absl::IsUnavailable(RecordParentEnd(context_.forks, fork_id, *outcome))) {
+      markers.RemoveMarker(fork_id);
+      break;
+    }
   }
   has_ended_ = true;
   on_end_();
@@ -66,6 +73,10 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
   // First, so that a close or a report that precedes the exit is seen below.
   const bool has_exited = !process_.CheckIsRunning().ok();
   std::optional<int> wait_status = has_exited ? process_.ReadExitStatus() : std::nullopt;
+  const MemberIdentity& identity = member_->GetIdentity();
+  if (identity.is_recovered && ReleaseMarkers(context_.config).IsReleased(identity.fork_id)) {
+    return AttemptOutcome{};
+  }
   absl::ReleasableMutexLock lock(&mutex_);
   if (is_closed_) return AttemptOutcome{};
   if (!has_exited) return std::nullopt;
@@ -78,22 +89,21 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
                         /*is_retriable=*/false};
 }
 
-absl::Status ParentMember::RecordEnd(const AttemptOutcome& outcome) {
+absl::Status RecordParentEnd(ForkStore& forks, const std::string& fork_id,
+                             const AttemptOutcome& outcome) {
   const auto end_parent = [&](const proto::ForkRecord& fork, proto::MemberRecord& parent) {
     if (parent.is_handle_released()) return false;
     parent.set_is_handle_released(true);
     EndAttempt(fork, outcome, GetUnixMicroseconds(), parent);
     return true;
   };
-  const std::string& fork_id = member_->GetIdentity().fork_id;
-  FF_ASSIGN_OR_RETURN(
-      const ForkState state,
-      context_.forks.UpdateMember(fork_id, kParentId, end_parent, Clock::now() + 1s));
+  FF_ASSIGN_OR_RETURN(const ForkState state,
+                      forks.UpdateMember(fork_id, kParentId, end_parent, Clock::now() + 1s));
   // A parent that has failed may not have saved what it has read.
   const auto& clone_ids = state.members[kParentId].read_clone_ids();
   if (clone_ids.empty() || !outcome.failure_reason.empty()) return absl::OkStatus();
-  return context_.forks.MarkResultsCollected(fork_id, {clone_ids.begin(), clone_ids.end()},
-                                             GetStoreDeadline());
+  return forks.MarkResultsCollected(fork_id, {clone_ids.begin(), clone_ids.end()},
+                                    GetStoreDeadline());
 }
 
 }  // namespace flockfork

@@ -15,6 +15,10 @@
 
 namespace flockfork {
 
+// Records the end of the fork's parent, and after a success marks the results that it has read.
+absl::Status RecordParentEnd(ForkStore& forks, const std::string& fork_id,
+                             const AttemptOutcome& outcome);
+
 // Member 0 on its host. Its thread records the results that the parent has read, and the parent's
 // end once it has closed its handle or exited. Thread-safe; only the destructor blocks.
 class ParentMember {
@@ -35,7 +39,6 @@ class ParentMember {
   void RecordProgressUntilEnd(const std::stop_token& stop_token);
   // Returns nothing while the parent runs and holds its handle.
   std::optional<AttemptOutcome> DetermineOutcome() const;
-  absl::Status RecordEnd(const AttemptOutcome& outcome);
 
   const ClusterContext& context_;
   const GuestProcess process_;

@@ -62,6 +62,11 @@ absl::StatusOr<ForkState> ResolveFork(ForkStore& forks, const std::string& fork_
     if (!IsLaunching(record)) return false;
     record.set_phase(proto::ForkRecord::ABORTED);
     record.set_abort_reason(abort_reason);
+    // A loop of failed calls with a long list of clone hosts would fill etcd for all users.
+    constexpr size_t kMaxRequirementsBytes = 4096;
+    if (record.requirements().ByteSizeLong() > kMaxRequirementsBytes) {
+      record.mutable_requirements()->clear_host_names();
+    }
     record.set_finished_unix_us(GetUnixMicroseconds());
     return true;
   };

@@ -1,9 +1,26 @@
 #include "cluster/member/buffer_account.h"
 
+#include <sys/mman.h>
+
 #include "base/page.h"
 #include "base/status.h"
+#include "process/raw_syscall.h"
 
 namespace flockfork {
+namespace {
+
+// Buffers that can go to a file leave this much of the heap to other uses.
+constexpr uint64_t kHeapHeadroomBytes = uint64_t{128} << 20;
+
+}  // namespace
+
+// A sanitizer's mmap(2) would initialize shadow memory for the range.
+bool CanGrowHeap(uint64_t size_bytes) {
+  const int64_t address = InvokeSyscall(SYS_mmap, 0, size_bytes, PROT_READ | PROT_WRITE,
+                                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address > 0) InvokeSyscall(SYS_munmap, address, size_bytes);
+  return address > 0;
+}
 
 BufferAccount::Charge& BufferAccount::Charge::operator=(Charge&& other) noexcept {
   std::swap(account_, other.account_);
@@ -54,7 +71,8 @@ bool BufferAccount::SetUsedBytes(uint64_t used_bytes, bool is_forced) {
     const Resources demand{.memory_bytes = demand_bytes, .buffer_bytes = demand_bytes};
     if (is_forced) {
       allocation_.ForceResize(demand);
-    } else if (!allocation_.Resize(demand).ok()) {
+    } else if (!CanGrowHeap(used_bytes - used_bytes_ + kHeapHeadroomBytes) ||
+               !allocation_.Resize(demand).ok()) {
       return false;
     }
   }

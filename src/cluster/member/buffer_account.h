@@ -12,6 +12,10 @@
 
 namespace flockfork {
 
+// Whether RLIMIT_AS, RLIMIT_DATA and the overcommit policy allow `size_bytes` more. A failed
+// allocation inside gRPC aborts the daemon.
+bool CanGrowHeap(uint64_t size_bytes);
+
 // One member's buffers of one kind. Less than kAllowanceBytes is always granted, so no member
 // depends on another. More comes from the host's Resources::buffer_bytes. Thread-safe.
 class BufferAccount {

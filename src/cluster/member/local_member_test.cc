@@ -1,5 +1,8 @@
 #include "cluster/member/local_member.h"
 
+#include <thread>
+
+#include "cluster/guest_error.h"
 #include "cluster/host/testing/host_fixture.h"
 
 namespace flockfork {
@@ -48,6 +51,43 @@ TEST_F(LocalMemberTest, BarrierIgnoresAWithdrawnArrivalThatTheViewStillHas) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(parent.GetBarrier().WaitBarrier(
       {.deadline = Clock::now()}, {absl::OkStatus, absl::OkStatus})));
   EXPECT_EQ(GetValue(forks_.ReadFork("f", GetTestDeadline())).members[0].barrier_count(), 0);
+}
+
+TEST_F(LocalMemberTest, ReplyWaitsUntilTheViewHasTheSendersAttempt) {
+  CreateFork(MakeTestRecord("f", 1));
+  LocalMember parent(context_, {.fork_id = "f", .attempt = 1, .clone_count = 1}, false, view_);
+  proto::DeliverMessageRequest request;
+  request.mutable_source()->set_member_id(1);
+  request.mutable_source()->set_attempt(2);
+  request.set_sequence_number(1);
+  ASSERT_OK(parent.GetMessenger().AcceptMessage(request));
+  // The first check of the limit updates the view. No host receives the message.
+  const auto update_view = [this] {
+    ChangeClone([](auto& clone) { clone.set_attempt(2); });
+    view_->ApplyState(GetValue(forks_.ReadFork("f", GetTestDeadline())));
+  };
+  std::jthread updater;
+  const auto start_updater = [&] {
+    if (!updater.joinable()) updater = std::jthread(update_view);
+    return false;
+  };
+  EXPECT_FALSE(
+      parent.GetMessenger()
+          .SendMessage(1, 0, [] { return std::string(); }, {Clock::now() + 1s, start_updater})
+          .ok());
+}
+
+TEST_F(LocalMemberTest, ReceiveFailsInAFinishedForkWhoseCloneReportedNoExit) {
+  proto::ForkRecord record = MakeTestRecord("f", 1);
+  CreateFork(record);
+  ChangeClone([](auto& clone) { clone.set_state(proto::MemberRecord::SUCCEEDED); });
+  record.set_phase(proto::ForkRecord::FINISHED);
+  ASSERT_OK(forks_.ReplaceRecord(*view_->GetState(), record, GetTestDeadline()));
+  view_->ApplyState(GetValue(forks_.ReadFork("f", GetTestDeadline())));
+  LocalMember parent(context_, {.fork_id = "f", .attempt = 1, .clone_count = 1}, false, view_);
+  const absl::Status status = parent.GetMessenger().ReceiveMessage(
+      {.deadline = Clock::now()}, {.waits_without_limit = true}, nullptr);
+  EXPECT_EQ(GetGuestErrorNumber(status), EHOSTDOWN);
 }
 
 }  // namespace

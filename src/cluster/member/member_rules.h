@@ -21,11 +21,15 @@ inline bool IsFinal(const proto::MemberRecord& member) {
   return member.state() != proto::MemberRecord::RUNNING;
 }
 
-// True if the member will send and receive no further message. A clone that serves a nested fork
-// records its usage at its exit, and has_exited only later.
+// A clone that serves a nested fork records its usage at its exit, and has_exited only later.
+inline bool IsServingNestedFork(const proto::MemberRecord& member) {
+  return IsFinal(member) && member.has_usage() && !member.has_exited();
+}
+
+// True if the member will send and receive no further message.
 inline bool HasEnded(const proto::MemberRecord& member) {
   return member.state() == proto::MemberRecord::FAILED || member.has_exited() ||
-         (IsFinal(member) && member.has_usage());
+         IsServingNestedFork(member);
 }
 
 inline bool IsSameHost(const proto::HostReference& left, const proto::HostReference& right) {

@@ -28,6 +28,22 @@ constexpr Duration kGrantLifetime = 5s;
 constexpr uint64_t kTransferCopyCount = 3;
 constexpr Duration kDeadlockCheckInterval = 1s;
 constexpr char kNoSenderMessage[] = "every other member has ended";
+constexpr Duration kHeapSpaceTimeout = 10s;
+
+// Sender and recipient can have the same daemon.
+bool HasHeapSpace(uint64_t size_bytes) { return CanGrowHeap(2 * kTransferCopyCount * size_bytes); }
+
+absl::Status WaitForHeapSpace(uint64_t size_bytes) {
+  for (const TimePoint deadline = Clock::now() + kHeapSpaceTimeout; !HasHeapSpace(size_bytes);) {
+    if (Clock::now() >= deadline) {
+      return MakeGuestError(ENOMEM, absl::StrFormat("flockforkd has no memory for a message of %d "
+                                                    "bytes; raise its RLIMIT_AS and RLIMIT_DATA",
+                                                    size_bytes));
+    }
+    std::this_thread::sleep_for(kMaxRetryDelay);
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -91,11 +107,13 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes
       return absl::OkStatus();
     }
 
-    // An empty probe precedes a large message and each repetition. It waits for space, and it shows
-    // without any doubt about the message whether the recipient can be reached.
+    // An empty probe precedes a large message, each repetition and a new connection. It waits for
+    // space, and it shows without any doubt about the message whether the recipient can be reached.
     request.mutable_destination()->set_attempt(recipient.attempt());
     absl::Status status;
-    if (!is_eager || retry_delay > 1ms) {
+    if (!is_eager || retry_delay > 1ms ||
+        channels_.GetChannel(recipient.host())->GetState(/*try_to_connect=*/false) !=
+            GRPC_CHANNEL_READY) {
       request.set_is_space_probe(true);
       status = CallDestination(recipient.host(), request);
       request.set_is_space_probe(false);
@@ -106,6 +124,7 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes
             charge, outbound_account_.WaitForCharge(kTransferCopyCount * size_bytes, limit));
       }
       if (!data) {
+        if (!is_eager) FF_RETURN_IF_ERROR(WaitForHeapSpace(size_bytes));
         FF_ASSIGN_OR_RETURN(data, read_payload());
       }
       request.mutable_data()->swap(*data);
@@ -125,8 +144,12 @@ absl::Status Messenger::SendMessage(uint32_t destination_id, uint64_t size_bytes
 
 absl::StatusOr<proto::MemberRecord> Messenger::WaitForRecipient(uint32_t destination_id,
                                                                 const WaitLimit& limit) {
+  absl::ReleasableMutexLock lock(&mailbox_mutex_);
+  const uint32_t min_attempt = newest_source_attempts_[destination_id];
+  lock.Release();
   const auto has_destination = [&](const ForkState& state) {
-    return state.members[destination_id].has_host() || HasEnded(state.members[destination_id]);
+    const proto::MemberRecord& member = state.members[destination_id];
+    return (member.has_host() && member.attempt() >= min_attempt) || HasEnded(member);
   };
   FF_ASSIGN_OR_RETURN(const SharedForkState state, view_->WaitForState(has_destination, limit));
   const proto::MemberRecord& recipient = state->members[destination_id];
@@ -134,7 +157,7 @@ absl::StatusOr<proto::MemberRecord> Messenger::WaitForRecipient(uint32_t destina
   if (sender.attempt() > identity_.attempt || sender.state() == proto::MemberRecord::FAILED) {
     return MakeGuestError(ESTALE, "this attempt is superseded or has been reported failed");
   }
-  if (HasEnded(recipient)) {
+  if (HasEnded(recipient) || (state->HasEnded() && destination_id != kParentId)) {
     return MakeGuestError(EHOSTDOWN, absl::StrFormat("member %d has ended", destination_id));
   }
   return recipient;
@@ -179,6 +202,8 @@ absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& reques
   const MessageHeader header{source_id, request.source().attempt(), request.sequence_number()};
   const absl::MutexLock lock(&mailbox_mutex_);
   ++activity_count_;
+  uint32_t& newest_attempt = newest_source_attempts_[source_id];
+  newest_attempt = std::max(newest_attempt, header.source_attempt);
   std::erase_if(transfer_grants_,
                 [&](const auto& entry) { return entry.second.expiry_time < header.arrival_time; });
   if (transfer_grants_.erase(source_id) > 0 || !request.is_space_probe()) {
@@ -197,6 +222,7 @@ absl::Status Messenger::AcceptMessage(const proto::DeliverMessageRequest& reques
 bool Messenger::TryGrantTransfer(uint32_t source_id, uint64_t size_bytes) {
   if (!mailbox_.HasSpace(source_id, size_bytes)) return false;
   if (size_bytes <= kMaxEagerBytes) return true;
+  if (source_id != identity_.member_id && !HasHeapSpace(size_bytes)) return false;
   auto charge = inbound_account_.WaitForCharge(kTransferCopyCount * size_bytes,
                                                {.deadline = TimePoint::min()});
   if (!charge.ok()) return false;
@@ -245,7 +271,7 @@ absl::Status Messenger::WaitForMessage(const WaitLimit& limit, const Receiver& r
   };
   const auto has_sender = [this] {
     const SharedForkState state = view_->GetState();
-    if (!state->IsCommitted()) return !state->HasEnded();
+    if (!state->IsCommitted() || state->HasEnded()) return !state->HasEnded();
     return std::ranges::any_of(state->members, [&](const auto& member) {
       return &member != &state->members[identity_.member_id] && !HasEnded(member);
     });

@@ -111,6 +111,8 @@ class Messenger {
   // Of the calls that wait without a limit.
   pid_t receiver_pid_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;
   std::set<const WaitLimit*> receiver_limits_ ABSL_GUARDED_BY(mailbox_mutex_);
+  // By member ID. A message can reveal an attempt that the view lacks.
+  absl::flat_hash_map<uint32_t, uint32_t> newest_source_attempts_ ABSL_GUARDED_BY(mailbox_mutex_);
   // Grows with each message and each wait that has failed.
   uint64_t activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 1;
   uint64_t deadlocked_activity_count_ ABSL_GUARDED_BY(mailbox_mutex_) = 0;

@@ -1,5 +1,6 @@
 #include "cluster/member/receive_deadlock.h"
 
+#include <absl/strings/strip.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
@@ -16,22 +17,39 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 
+bool IsPrivateAddress(pid_t tid, uint64_t address) {
+  const auto mappings = ReadMappings(tid, "maps");
+  return mappings.ok() && std::ranges::any_of(*mappings, [address](const ProcMapping& mapping) {
+           return !mapping.is_shared && address - mapping.range.address < mapping.range.size_bytes;
+         });
+}
+
+// Whether only another thread of its process can wake the thread.
 bool IsInUntimedFutexWait(pid_t tid) {
   const std::string text = ReadProcFile(tid, "syscall").value_or("");
   const std::vector<absl::string_view> words = SplitWords(text);
-  const auto is_operation = [&](int operation) {
-    return GetWord(words, 2) == absl::StrFormat("%#x", operation);
+  const auto get_argument = [&](size_t index) {
+    return ParseNumber(absl::StripPrefix(GetWord(words, index + 1), "0x"), 16);
   };
-  return ParseNumber(GetWord(words, 0)) == SYS_futex && GetWord(words, 4) == "0x0" &&
-         (is_operation(FUTEX_WAIT_PRIVATE) || is_operation(FUTEX_WAIT_BITSET_PRIVATE) ||
-          is_operation(FUTEX_WAIT_BITSET_PRIVATE | FUTEX_CLOCK_REALTIME));
+  const int operation = static_cast<int>(get_argument(1));
+  const int command = operation & FUTEX_CMD_MASK;
+  // pthread_join omits FUTEX_PRIVATE_FLAG.
+  return ParseNumber(GetWord(words, 0)) == SYS_futex && get_argument(3) == 0 &&
+         (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET) &&
+         ((operation & FUTEX_PRIVATE_FLAG) != 0 || IsPrivateAddress(tid, get_argument(0)));
 }
 
-// Whether a timer of the process may run a signal handler.
-bool MayHandleTimer(pid_t pid) {
+constexpr uint64_t GetSignalBit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+// Returns the handled signals by which a child may notify the process. Runtimes install
+// handlers for the others, and glibc for 32 and 33, without the program's request.
+uint64_t ReadNotificationSignals(pid_t pid) {
   const std::string status = ReadProcFile(pid, "status").value_or("");
-  return (ParseNumber(FindField(status, "SigCgt"), 16) >> (SIGALRM - 1) & 1) != 0 ||
-         !ReadProcFile(pid, "timers").value_or("").empty();
+  uint64_t signals = ParseNumber(FindField(status, "SigCgt"), 16);
+  for (const int number : {SIGINT, SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, 32, 33}) {
+    signals &= ~GetSignalBit(number);
+  }
+  return signals;
 }
 
 // Returns ProbeReceiverReply.activity_count, or 0 after an error.
@@ -55,12 +73,16 @@ uint64_t ProbeReceiver(ChannelPool& channels, const ForkState& state, uint32_t c
 
 std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver_count) {
   const auto tids = ListProcDirectory(clone_pid, "task");
-  if (!tids.ok() || MayHandleTimer(clone_pid)) return std::nullopt;
+  const uint64_t signals = ReadNotificationSignals(clone_pid);
+  if (!tids.ok() || (signals & GetSignalBit(SIGALRM)) != 0 ||
+      !ReadProcFile(clone_pid, "timers").value_or("").empty()) {
+    return std::nullopt;
+  }
   uint64_t switch_count = 0;
   size_t active_count = 0;
   for (const pid_t tid : *tids) {
-    // A child can send a signal.
-    if (!ReadProcFile(clone_pid, absl::StrCat("task/", tid, "/children")).value_or("").empty()) {
+    if (signals != 0 &&
+        !ReadProcFile(clone_pid, absl::StrCat("task/", tid, "/children")).value_or("").empty()) {
       return std::nullopt;
     }
     if (tid == clone_pid) continue;  // The leader thread runs no code of the program.

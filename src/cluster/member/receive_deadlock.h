@@ -11,7 +11,8 @@
 namespace flockfork {
 
 // Returns the sum of the context switches of the clone's threads that only another of its threads
-// can wake. Returns nothing if it has more than `receiver_count` other threads, a timer or a child.
+// can wake. Returns nothing if it has more than `receiver_count` other threads, a timer, or a
+// child and a signal handler.
 std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver_count);
 
 // Fails the receives of all remaining clones if none of them can ever send. Does nothing unless

@@ -26,6 +26,10 @@ FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolO
     for (const std::string& name : fork.host_names) usage_[name].AddClone(fork.placement.demand);
     for (const std::string& name : fork.granted_host_names)
       usage_[name].AddClone(fork.placement.demand);
+    for (const std::string& name : fork.standby_host_names) {
+      usage_[name].AddResources(ComputeForkResources(fork.placement.demand, /*clone_count=*/0),
+                                {.parent_key = fork.placement.demand.parent_key});
+    }
   }
   for (const proto::HostRecord& record : hosts) {
     const std::string& name = record.host().name();

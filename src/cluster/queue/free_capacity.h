@@ -20,8 +20,9 @@ struct ForkOccupancy {
   PlacementRequest placement;           // The part that the record has.
   std::vector<std::string> host_names;  // Of its running clones.
   std::vector<std::string> granted_host_names;
-  uint32_t restart_count = 0;  // Its lost clones that have no new host yet.
-  bool is_elastic = false;     // Its restarts can wait without a limit.
+  uint32_t restart_count = 0;                   // Its lost clones that have no new host yet.
+  bool is_elastic = false;                      // Its restarts can wait without a limit.
+  std::vector<std::string> standby_host_names;  // Those without one of its clones.
 };
 
 using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.

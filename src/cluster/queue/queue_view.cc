@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/member/member_rules.h"
 #include "cluster/placement/live_placement.h"
 
 namespace flockfork {
@@ -29,11 +30,19 @@ ForkOccupancy DescribeOccupancy(const ForkState& state) {
     fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
   }
   for (const proto::MemberRecord& clone : std::span(state.members).subspan(1)) {
-    if (clone.has_exited()) continue;
+    if (clone.has_exited() || IsServingNestedFork(clone)) continue;
     if (clone.has_host()) {
       fork.host_names.push_back(clone.host().name());
     } else if (clone.state() == proto::MemberRecord::RUNNING && state.has_coordinator) {
       ++fork.restart_count;
+    }
+  }
+  // A further clone of this fork would share the image of a standby, which must not exclude it.
+  if (!state.IsCommitted() || fork.is_elastic || fork.restart_count > 0) return fork;
+  for (const proto::HostReference& server : record.memory_servers()) {
+    if (server.name() != record.parent_host().name() &&
+        !absl::c_linear_search(fork.host_names, server.name())) {
+      fork.standby_host_names.push_back(server.name());
     }
   }
   return fork;

@@ -58,6 +58,21 @@ TEST_F(QueueViewTest, PartialGrantOccupiesItsHostOnceAndAnticipatesTheRestForAWh
   EXPECT_FALSE(view_.HasEntries());
 }
 
+TEST_F(QueueViewTest, StandbyWithoutACloneOccupiesMemory) {
+  record_.set_phase(proto::ForkRecord::COMMITTED);
+  record_.set_image_bytes(600 << 20);
+  record_.add_clone_hosts()->set_name("host1");
+  record_.add_memory_servers()->set_name("host2");
+  PutValue(GetRecordKey("a"), record_);
+  view_.PrepareInput(now_);
+  proto::HostRecord host;
+  host.mutable_host()->set_name("host2");
+  host.set_memory_bytes(1000 << 20);
+  const FreeCapacity capacity({&host, 1}, view_.GetOccupancy(), nullptr);
+  EXPECT_TRUE(capacity.HasRoom("host2", {.memory_bytes = 200 << 20}));
+  EXPECT_FALSE(capacity.HasRoom("host2", {.memory_bytes = 500 << 20}));
+}
+
 TEST_F(QueueViewTest, RefusingHostIsExcludedOnlyUntilTheRetry) {
   PutValue(key_, EncodeQueueRequest({.fork_id = "a",
                                      .placement = {.excluded_hosts = {"host0"}},

@@ -8,8 +8,7 @@ namespace {
 constexpr Duration kMaxDelay = 250ms;  // A call must not seem to hang.
 // A long call, such as a commit, has used its time gradually, and must not stall later faults.
 constexpr Duration kMaxCharge = 20ms;
-
-}  // namespace
+constexpr Duration kMinCharge = 1ms;  // Of a session.
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -17,14 +16,26 @@ Duration GetThreadCpuTime() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-CallCpuCharge::CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup, Duration start_cpu_time)
-    : cgroup_(std::move(cgroup)), start_cpu_time_(start_cpu_time) {
+}  // namespace
+
+CallCpuCharge::CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup) : cgroup_(std::move(cgroup)) {
   std::this_thread::sleep_for(std::min(ChargeCpuTime(0s), kMaxDelay));
 }
 
-// The factor estimates the cost of accepting the connection and of starting and ending the thread.
-CallCpuCharge::~CallCpuCharge() {
-  ChargeCpuTime(std::min<Duration>(2 * (GetThreadCpuTime() - start_cpu_time_), kMaxCharge));
+CallCpuCharge::~CallCpuCharge() { ChargeWork(GetThreadCpuTime() - charged_cpu_time_); }
+
+void CallCpuCharge::ThrottleThread() {
+  if (cgroup_.expired()) return;
+  const Duration cpu_time = GetThreadCpuTime() - charged_cpu_time_;
+  if (cpu_time < kMinCharge) return;
+  charged_cpu_time_ += cpu_time;
+  std::this_thread::sleep_for(std::min(ChargeWork(cpu_time), kMaxDelay));
+}
+
+// The factor estimates the rest: accepting the connection, starting and ending threads and
+// namespaces, and the task stream.
+Duration CallCpuCharge::ChargeWork(Duration duration) const {
+  return ChargeCpuTime(std::min<Duration>(2 * duration, kMaxCharge));
 }
 
 Duration CallCpuCharge::ChargeCpuTime(Duration cpu_time) const {

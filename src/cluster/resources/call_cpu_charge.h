@@ -6,21 +6,24 @@
 
 namespace flockfork {
 
-Duration GetThreadCpuTime();
-
-// Waits while a clone has exceeded its CPU share, and on destruction charges it for the CPU time of
-// the calling thread beyond `start_cpu_time`. Does nothing if `cgroup` has expired.
+// Charges a clone for the CPU time of the calling thread, which serves one of its connections.
+// Waits while the clone has exceeded its CPU share. Does nothing if `cgroup` has expired.
 class CallCpuCharge {
  public:
-  explicit CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup, Duration start_cpu_time = 0s);
+  explicit CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup);
   CallCpuCharge(const CallCpuCharge&) = delete;
   ~CallCpuCharge();
+
+  // Charges the time so far, and waits. A long session calls it after each request.
+  void ThrottleThread();
+  // Charges work of any thread. Returns the time until the clone is within its share.
+  Duration ChargeWork(Duration duration) const;
 
  private:
   Duration ChargeCpuTime(Duration cpu_time) const;
 
   const std::weak_ptr<CloneCgroup> cgroup_;
-  const Duration start_cpu_time_;
+  Duration charged_cpu_time_{};
 };
 
 }  // namespace flockfork

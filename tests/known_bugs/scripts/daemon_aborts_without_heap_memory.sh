@@ -10,13 +10,11 @@ if cluster.is_clone:
     sys.exit()
 cluster.join_clones()
 daemon_pid = int(sys.argv[1])
-with open(f"/proc/{daemon_pid}/status") as file:
-    data_bytes = int(file.read().partition("VmData:")[2].split()[0]) << 10
 if not sys.argv[2]:
-    resource.prlimit(daemon_pid, resource.RLIMIT_DATA, (data_bytes + (12 << 20), -1))
+    resource.prlimit(daemon_pid, resource.RLIMIT_DATA, (1 << 20, -1))
 with contextlib.suppress(OSError):
-    for _ in range(12):
-        cluster.send_message(0, bytes(16 << 20))
+    for _ in range(2000):
+        cluster.send_message(0, bytes(64 << 10))
 PYTHON
 get_daemon_pid() { flockfork local status | awk '$1 == "host0" {print $3}'; }
 daemon_pid=$(get_daemon_pid)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: a fork makes another thread's blocked recvmsg with MSG_WAITALL return a partial count.
+# Defect: a fork makes another thread's blocked recvmsg with MSG_WAITALL and a control buffer return a partial count.
 # Expected: the call waits for all its bytes. The control does not fork.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
@@ -7,7 +7,7 @@ import flockfork, os, select, socket, threading, time
 reader, writer = socket.socketpair()
 writer.send(b"a")
 replies = []
-thread = threading.Thread(target=lambda: replies.append(reader.recvmsg(2, 0, socket.MSG_WAITALL)[0]), daemon=True)
+thread = threading.Thread(target=lambda: replies.append(reader.recvmsg(2, 64, socket.MSG_WAITALL)[0]), daemon=True)
 thread.start()
 while select.select([reader], [], [], 0)[0]:
     time.sleep(0.01)

@@ -1,15 +1,15 @@
 #!/bin/bash
-# Defect: clones that all wait for a message of their dead parent wait forever if they have an idle child. A timer, a SIGALRM handler or a thread in pthread_join has the same effect.
-# Expected: the calls fail, and the fork ends. The control starts no child.
+# Defect: clones that all wait for a message of their dead parent wait forever if they have a SIGALRM handler, although no alarm is pending.
+# Expected: the calls fail, and the fork ends. The control installs no handler.
 . "$(dirname "$0")/../setup.sh" --hosts 3
 cat >parent.py <<'PYTHON'
-import flockfork, os, subprocess
+import flockfork, os, signal
 cluster = flockfork.fork(2, timeout=120)
 if not cluster.is_clone:
     print(cluster.fork_id, flush=True)
     os._exit(0)
 if not os.environ.get("CONTROL"):
-    subprocess.Popen(["sleep", "infinity"])
+    signal.signal(signal.SIGALRM, print)
 try:
     cluster.receive_message()
 except OSError:

@@ -1,0 +1,12 @@
+# `drain` returned when its host missed one call
+
+**Found by** a tester (a model), area `operator`.
+
+**Symptom.** After a partition of 1.8 s, `drain` exited 0 while the host submitted a job, which the daemon's stop then failed.
+
+**Cause.** Only the host knows its task queues and reservations, and no answer counted as none.
+
+**Fix.** A host that is up and does not answer counts as serving one fork. If a host that served one loses its lease, the command waits
+the 20 s after which clones give up their queue. A `drain` that starts while the host is down does not wait.
+
+**Test.** `test_drain_waits_for_a_job_that_the_host_submits` has that partition now, and was seen to fail on the old code.
