@@ -10,3 +10,5 @@
 only standbys that leave room for that clone. Cost: such a standby goes to another host, or to one with a clone of its fork.
 
 **Tests.** `StandbyWithoutACloneOccupiesMemory` and `NewStandbysLeaveRoomForARefusedClone`, seen to fail without the fix.
+
+`fork_limit_voids_queue_order` showed the same for `max_fork_count`. The queue still counts no snapshot on a parent's host.

@@ -27,3 +27,4 @@ output is received stays failed, although its owner gets every output.
 
 A tester (a model) of area `records` showed the same with `wait_succeeds_before_cancellation_is_recorded` and
 `killed_fork_becomes_succeeded`.
+So did `wait_fails_for_completed_job_after_quorum_loss` and `etcd_outage_loses_outcome_of_second_fork`.

@@ -189,7 +189,10 @@ class CloneSession : public TaskSession {
 
   absl::Status ServeClaimTask(const WaitLimit& limit) {
     const absl::StatusOr<std::optional<TaskWorker::Task>> claim = worker_.ClaimTask(limit);
-    if (!claim.ok()) return SendStatus(claim.status());
+    if (!claim.ok()) {
+      cpu_charge_.ThrottleThread(/*is_polling=*/true);  // Each claim costs a frame of its own.
+      return SendStatus(claim.status());
+    }
     if (!claim->has_value()) return SendReply({.value = task_protocol::kNoTask});
     const TaskWorker::Task& task = **claim;
     absl::Status status = SendReply({.payload_bytes = static_cast<uint32_t>(task.input->GetSize()),

@@ -107,6 +107,18 @@ def test_python_map_survives_a_restart_of_its_daemon(pool, tmp_path, actions):
     assert output == EXPECTED_OUTPUT and "forking again" in log, log
 
 
+def test_job_that_forks_again_waits_for_its_draining_clone_hosts(pool, tmp_path):
+    process = start_python(pool, SCRIPT.format("1"), tmp_path)
+    wait_until((tmp_path / "started").exists)
+    for host in ("host1", "host2"):
+        pool.run_command("drain", host, "--no-wait")
+    pool.inject_fault("host0", "restart")
+    wait_until(lambda: "queued" in [fork["state"] for fork in pool.read_json("forks")])
+    pool.run_command("drain", "host1", "--cancel")
+    (tmp_path / "gate").touch()
+    assert process.communicate()[0] == EXPECTED_OUTPUT
+
+
 def test_job_fails_after_the_loss_of_its_snapshot_and_its_only_clone(create_pool, tmp_path):
     pool = create_pool(4, settings={"restart_timeout_seconds": 2})
     job = create_job(tmp_path)

@@ -192,7 +192,11 @@ bool CloneProvisioner::CanKnownHostsSuffice() const {
   auto hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(request_.deadline);
   if (!hosts.ok()) return false;
   std::vector<proto::HostRecord> records;
-  for (KnownHost& host : *hosts) records.push_back(std::move(host.record));
+  for (KnownHost& host : *hosts) {
+    // A drain only delays a job that has been accepted.
+    if (!request_.placement.is_refused_while_draining) host.record.set_is_draining(false);
+    records.push_back(std::move(host.record));
+  }
   return RankHosts(records, {}, request_.placement).candidates.size() >= request_.min_clone_count;
 }
 

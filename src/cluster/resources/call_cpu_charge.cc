@@ -24,12 +24,13 @@ CallCpuCharge::CallCpuCharge(std::weak_ptr<CloneCgroup> cgroup) : cgroup_(std::m
 
 CallCpuCharge::~CallCpuCharge() { ChargeWork(GetThreadCpuTime() - charged_cpu_time_); }
 
-void CallCpuCharge::ThrottleThread() {
+void CallCpuCharge::ThrottleThread(bool is_polling) {
   if (cgroup_.expired()) return;
   const Duration cpu_time = GetThreadCpuTime() - charged_cpu_time_;
-  if (cpu_time < kMinCharge) return;
+  if (cpu_time < kMinCharge && !is_polling) return;
   charged_cpu_time_ += cpu_time;
-  std::this_thread::sleep_for(std::min(ChargeWork(cpu_time), kMaxDelay));
+  std::this_thread::sleep_for(
+      std::min(ChargeWork(is_polling ? 2 * cpu_time : cpu_time), kMaxDelay));
 }
 
 // The factor estimates the rest: accepting the connection, starting and ending threads and

@@ -15,7 +15,8 @@ class CallCpuCharge {
   ~CallCpuCharge();
 
   // Charges the time so far, and waits. A long session calls it after each request.
-  void ThrottleThread();
+  // `is_polling` doubles the charge, and applies it however small.
+  void ThrottleThread(bool is_polling = false);
   // Charges work of any thread. Returns the time until the clone is within its share.
   Duration ChargeWork(Duration duration) const;
 
