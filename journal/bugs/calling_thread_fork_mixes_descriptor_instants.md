@@ -18,6 +18,9 @@ a threaded parent, and decides when that enters `fork(2)`, after the prepare han
 memory stops the threads. A file that is opened in the microseconds after that decision belongs to a thread that the
 clone lacks.
 
+The first version made the fork time out beside a thread in a long uninterruptible sleep. Such a thread cannot return to
+user mode without stopping, so the daemon waits only 0.5 s for it (`tests/state/uninterruptible_thread.c`).
+
 **Cost.** More parents are paused for the capture, with [its effects](../../docs/process-state.md#effects-on-the-parent).
 Under a tracer, a parent whose file offset changes during the capture is refused, as in
 `traced_parent_with_reading_thread_is_refused.sh`. Its clone would have had the wrong offset.

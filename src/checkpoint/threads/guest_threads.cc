@@ -22,6 +22,8 @@
 namespace flockfork {
 namespace {
 
+constexpr Duration kSleepCheckInterval = 500ms;
+
 absl::StatusOr<pid_t> FindThread(pid_t pid, pid_t inner_tid) {
   const auto is_match = [&](pid_t tid) {
     const auto status_text = ReadProcFile(pid, absl::StrCat("task/", tid, "/status"));
@@ -69,6 +71,11 @@ absl::StatusOr<size_t> CountThreads(pid_t pid) {
   const std::string path = absl::StrCat("/proc/", pid, "/task");
   if (stat(path.c_str(), &directory) != 0) return MakeErrnoError("stat(%s) failed", path);
   return directory.st_nlink - 2;
+}
+
+bool IsUninterruptible(pid_t tid) {
+  const std::string status_text = ReadProcFile(tid, "status").value_or("");
+  return FindField(status_text, "State").substr(0, 1) == "D";
 }
 
 // A tracer spends most of its time waking tracees, each of which then needs a core too. The figures
@@ -128,6 +135,7 @@ absl::Status GuestThreads::TraceCallerSyscalls() {
 absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled,
                                                   absl::FunctionRef<bool()> needs_stop) {
   constexpr Duration kCancellationCheckInterval = 20ms;
+  skips_uninterruptible_threads_ = true;
   while (!is_cancelled()) {
     const absl::Status status =
         caller_.WaitForSyscallStop(Clock::now() + kCancellationCheckInterval);
@@ -165,6 +173,7 @@ absl::Status GuestThreads::AttachOtherThreads() {
   absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
   for (const Shard& shard : shards_) {
     for (const auto& thread : shard.threads) known_tids.insert(thread.GetTracee().GetTid());
+    known_tids.insert(shard.uninterruptible_tids.begin(), shard.uninterruptible_tids.end());
   }
   std::erase_if(tids, [&](pid_t tid) { return known_tids.contains(tid); });
   // Shard 0 has the calling thread, which needs much more work, and others only if it is alone.
@@ -184,7 +193,9 @@ absl::Status GuestThreads::AttachOtherThreads() {
 
 size_t GuestThreads::CountStoppedThreads() const {
   size_t thread_count = 0;
-  for (const Shard& shard : shards_) thread_count += shard.threads.size();
+  for (const Shard& shard : shards_) {
+    thread_count += shard.threads.size() + shard.uninterruptible_tids.size();
+  }
   return thread_count;
 }
 
@@ -207,9 +218,20 @@ absl::Status GuestThreads::StopShard(Shard& shard) const {
     if (!absl::IsNotFound(error)) status.Update(error);
   };
   for (const Tracee& tracee : shard.running_threads) record_error(tracee.Interrupt());
+  const TimePoint deadline = deadline_ + kCaptureStepGrace;
+  TimePoint check_time =
+      skips_uninterruptible_threads_ ? Clock::now() + kSleepCheckInterval : deadline;
   for (const Tracee& tracee : std::exchange(shard.running_threads, {})) {
-    absl::StatusOr<StoppedThread> thread =
-        StoppedThread::WaitForInterrupt(tracee, deadline_ + kCaptureStepGrace);
+    absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, check_time);
+    while (absl::IsDeadlineExceeded(thread.status()) && check_time < deadline) {
+      if (IsUninterruptible(tracee.GetTid())) {
+        shard.uninterruptible_tids.push_back(tracee.GetTid());
+        thread = absl::NotFoundError("the thread sleeps in the kernel");
+      } else {
+        check_time = std::min(deadline, Clock::now() + kSleepCheckInterval);
+        thread = StoppedThread::WaitForInterrupt(tracee, check_time);
+      }
+    }
     if (thread.ok()) {
       thread->ContinuePartialTransfer(guest_.pid, hello_.trampolines.query_address);
       shard.threads.push_back(*thread);

@@ -63,6 +63,7 @@ class GuestThreads {
   // The threads of one tracer. The calling thread is the last of shard 0.
   struct Shard {
     std::vector<Tracee> running_threads;
+    std::vector<pid_t> uninterruptible_tids;  // These stop before they return to user mode.
     std::vector<StoppedThread> threads;
     std::vector<proto::Thread> descriptions;
     std::vector<int64_t> landlock_results;
@@ -98,6 +99,7 @@ class GuestThreads {
   agent_protocol::Hello hello_;
   Tracee caller_;
   TimePoint deadline_;
+  bool skips_uninterruptible_threads_ = false;  // Set if no thread is described.
   SeccompCapture seccomp_;
   google::protobuf::RepeatedPtrField<std::string> shared_pending_signals_;
   std::vector<Shard> shards_;
