@@ -71,6 +71,8 @@ class MapJob:
             queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
             self._fork_clones(queue.address, partial(process.start_process, self._close_cluster))
             self._worker.files.release_files()
+            with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
+                process.call_method("_copy_writable_files")
             reporter = WaitReporter(self._describe_wait)
             while True:
                 try:
@@ -117,6 +119,11 @@ class MapJob:
                 if attempt_time >= deadline or error.errno in (errno.ESTALE, errno.EHOSTDOWN):
                     raise
             time.sleep(_RECOVERY_INTERVAL_SECONDS)
+
+    def _copy_writable_files(self) -> None:
+        """In the retained process, after the first capture."""
+        assert self._retained_process is not None
+        self._retained_process.shared_state.copy_writable_files()
 
     def _fork_again(self, address: bytes, indices: range, queue_timeout: float | None) -> None:
         """In the retained process. No task is submitted unless it returns."""

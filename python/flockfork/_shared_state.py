@@ -16,6 +16,7 @@ from ._write_detection import WriterMonitor, protect_dirty_pages
 from .errors import create_error
 
 _MAX_HASHED_BYTES = 256 << 20
+_MAX_COPIED_BYTES = 64 << 20
 _read_residency = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_char_p)(
     ("mincore", ctypes.CDLL(None))
 )
@@ -41,6 +42,15 @@ def _is_input_file(fd: int, status: os.stat_result, flags: int) -> bool:
     return stat.S_ISREG(status.st_mode) and is_readable and not _is_standard_output(fd)
 
 
+def _reopen_file(fd: int, source_fd: int, flags: int) -> None:
+    """Gives `fd` a new description of the file of `source_fd`, and keeps its offset."""
+    offset = os.lseek(fd, 0, os.SEEK_CUR)
+    new_fd = os.open(f"/proc/self/fd/{source_fd}", flags & ~(os.O_NOFOLLOW | os.O_TMPFILE))
+    os.lseek(new_fd, offset, os.SEEK_SET)
+    os.dup2(new_fd, fd, os.get_inheritable(fd))
+    os.close(new_fd)
+
+
 def unshare_descriptors(kept_fd: int) -> None:
     """In a child: makes its file offsets private, and lets the peers of the parent's pipes and
     sockets see when the parent closes them. Transfers on those fail in a clone in any case, as do
@@ -50,11 +60,7 @@ def unshare_descriptors(kept_fd: int) -> None:
     for fd, status, flags in descriptors:
         if _is_input_file(fd, status, flags):
             with contextlib.suppress(OSError):  # SharedState then detects a changed offset.
-                offset = os.lseek(fd, 0, os.SEEK_CUR)
-                new_fd = os.open(f"/proc/self/fd/{fd}", flags & ~(os.O_NOFOLLOW | os.O_TMPFILE))
-                os.lseek(new_fd, offset, os.SEEK_SET)
-                os.dup2(new_fd, fd, os.get_inheritable(fd))
-                os.close(new_fd)
+                _reopen_file(fd, fd, flags)
         elif stat.S_IFMT(status.st_mode) in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFREG):
             if fd != kept_fd and not _is_standard_output(fd) and not flags & os.O_PATH:
                 is_log = stat.S_ISREG(status.st_mode) and flags & os.O_APPEND
@@ -112,6 +118,23 @@ class SharedState:
         except OSError as error:
             self._error = error
 
+    def copy_writable_files(self) -> None:
+        """Replaces small files that are open for writing, and still unchanged, with copies."""
+        if self._error is not None:
+            return
+        remaining_bytes = _MAX_COPIED_BYTES
+        for size, fd in sorted((os.fstat(fd).st_size, fd) for fd in self._fds):
+            if size > remaining_bytes or not fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_RDWR:
+                continue
+            remaining_bytes -= size
+            with contextlib.suppress(OSError), open(os.memfd_create("flockfork"), "wb") as copy:
+                copied_bytes = copy.write(os.pread(fd, size, 0))
+                copy.flush()
+                name, version = self._read_descriptor_version(fd, _list_tmpfs_devices())
+                if copied_bytes == size and version == self._versions[name]:
+                    _reopen_file(fd, copy.fileno(), os.O_RDONLY)
+                    self._fds.remove(fd)
+
     def check_unchanged(self) -> None:
         """Raises a FlockforkError with ESTALE unless the state is the recorded one."""
         try:
@@ -138,11 +161,14 @@ class SharedState:
                     protect_dirty_pages(file.fileno())
         return status.st_size, status.st_mtime_ns, digest.digest()
 
+    def _read_descriptor_version(self, fd: int, hashed_devices: set[int]) -> tuple[str, object]:
+        version = self._read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), hashed_devices)
+        return f"the file of descriptor {fd}", (version, os.lseek(fd, 0, os.SEEK_CUR))
+
     def _read_versions(self) -> Iterator[tuple[str, object]]:
         tmpfs_devices = _list_tmpfs_devices()  # No write through a mapping sets timestamps there.
         for fd in self._fds:
-            version = self._read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), tmpfs_devices)
-            yield f"the file of descriptor {fd}", (version, os.lseek(fd, 0, os.SEEK_CUR))
+            yield self._read_descriptor_version(fd, tmpfs_devices)
         code_paths = {mapping.name for mapping in self._mappings if b"x" in mapping.permissions}
         monitored_files = set()
         for path, inode in {(mapping.name, mapping.inode) for mapping in self._mappings}:

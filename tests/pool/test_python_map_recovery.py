@@ -67,8 +67,11 @@ def test_remaining_items_see_the_state_of_the_call(run_script):
 
 @pytest.mark.parametrize("setup", [
     "memory = mmap.mmap(-1, 1); read = lambda: memory[0]; change = lambda: memory.write(b'x')",
-    "file = open('input', 'w+b', buffering=0); read = file.read; change = lambda: file.write(b'x')",
-], ids=["shared_memory", "file"])
+    "(path := pathlib.Path('input')).touch(); read = path.open('rb', buffering=0).read; "
+    "change = lambda: path.write_text('x')",
+    "file = open('input', 'w+b', buffering=0); file.truncate(65 << 20); "
+    "read = lambda: file.read(1); change = lambda: file.write(b'x')",
+], ids=["shared_memory", "file", "large_writable_file"])
 def test_changed_shared_state_fails_the_job(run_script, setup):
     run_script(f"""
         import mmap
@@ -78,11 +81,32 @@ def test_changed_shared_state_fails_the_job(run_script, setup):
     """)
 
 
+def test_remaining_items_read_a_writable_file_as_of_the_call(run_script):
+    run_script("""
+        import sqlite3
+        file = open("input", "w+b", buffering=0)
+        os.pwrite(file.fileno(), b"old", 0)
+        file.seek(1)
+        database = sqlite3.connect("history", isolation_level=None, check_same_thread=False)
+        database.execute("CREATE TABLE lines AS SELECT 1 AS value")
+        def read_files():
+            with raises(OSError):
+                file.write(b"x")
+            text = os.pread(file.fileno(), 9, file.tell())
+            return text, database.execute("SELECT value FROM lines").fetchall()
+        def change_files():
+            file.write(b"new")
+            database.execute("UPDATE lines SET value = 2")
+        assert map_across_restart(read_files, change_files) == [(b"ld", [(1,)])] * 2
+    """)
+
+
 @pytest.mark.parametrize("directory", [".", "/dev/shm"], ids=["disk", "tmpfs"])
 def test_mapped_write_of_another_process_fails_the_job(run_script, directory):
     run_script(f"""
         import mmap, multiprocessing, tempfile
-        file = tempfile.NamedTemporaryFile("rb", buffering=0, dir="{directory}")
+        temporary_file = tempfile.NamedTemporaryFile(dir="{directory}")
+        file = open(temporary_file.name, "rb", buffering=0)
         os.truncate(file.name, 1)
         connection, writer_connection = multiprocessing.Pipe()
         def write_values():
