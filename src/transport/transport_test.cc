@@ -152,6 +152,29 @@ TEST_F(TransportTest, StandbyServesAfterTheSnapshotHasFailed) {
   EXPECT_TRUE(ReadsImage(2));
 }
 
+TEST_F(TransportTest, IncompleteStandbyCopiesFromASiblingThatItsFirstPassMissed) {
+  const auto open_sibling = [&](size_t host_index, uint64_t page_count) {
+    const auto pages = std::span(image_->GetBytes()).first(page_count * kPageSize);
+    std::vector<PageDigest> digests(page_count);
+    ComputePageDigests(pages, digests);
+    Host& host = hosts_[host_index];
+    host.sink.WritePages(0, pages, digests);
+    group_.receivers = {host.transport->GetEndpoint()};
+    SessionConfig config = GetConfig(host_index);
+    config.present_ranges = {{0, page_count}};
+    host.session = host.transport->OpenSession(std::move(config)).value();
+  };
+  group_.servers = {hosts_[1].transport->GetEndpoint()};
+  open_sibling(2, kPageCount / 2);
+  OpenSession(1);
+  Session& standby = *hosts_[1].session;
+  ASSERT_TRUE(WaitUntil([&] { return standby.GetCounters().received_pages == kPageCount / 2; }));
+  std::this_thread::sleep_for(300ms);  // Lets the pass end.
+  open_sibling(3, kPageCount);
+  standby.UpdateGroup(group_);
+  EXPECT_TRUE(WaitUntil([&] { return standby.IsComplete(); }));
+}
+
 TEST_F(TransportTest, RefusesAGenerationThatIsOpen) {
   OpenSession(0);
   EXPECT_EQ(hosts_[0].transport->OpenSession(GetConfig(0)).status().code(),

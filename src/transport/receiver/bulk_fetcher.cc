@@ -14,6 +14,7 @@ constexpr int kMaxRetryDoublingCount = 7;
 constexpr Duration kMaxSourceTimeout = 5s;
 // A removed host that has caught up, and is not admitted within this time, catches up again.
 constexpr Duration kAdmissionTimeout = 200ms;
+constexpr Duration kSiblingRoundInterval = 1s;
 // A removed host has caught up when a whole pass of its helper brings fewer pages.
 constexpr uint64_t kMinCatchUpPageCount = 64;
 
@@ -86,6 +87,13 @@ void BulkFetcher::PollGroupPass(const SourceView& sources, Wakeup& wakeup) {
 
 void BulkFetcher::PollUnicastPass(const SourceView& sources, Wakeup& wakeup) {
   if (sources.server) queried_sibling_count_ = 0;
+  // A round misses a sibling that is unreachable, or that a group update moves in the list. Every
+  // fault on a page that the serving standby lacks would then wait for its retry timeout.
+  if (sources.is_standby && !page_tracker_.IsComplete() && queried_sibling_count_ > 0 &&
+      queried_sibling_count_ >= sources.siblings.size()) {
+    queried_sibling_count_ = 0;
+    next_unicast_pass_time_ = context_.now + kSiblingRoundInterval;
+  }
   // The server assigns a helper once it has learned that one is needed, if there is a sibling.
   if (stage_ == Stage::kHelper && sources.server && sources.helpers.empty() &&
       wakeup.IsDue(next_unicast_pass_time_ + kRetryInterval)) {
