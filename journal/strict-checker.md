@@ -80,7 +80,6 @@ These were loosened:
   Both reports came from synchronization in uninstrumented libraries.
 - The load starts no new resident parent on a host while `drain` is awaited there. In one episode of `backlog-drains`, successive ones kept the host
   serving forks for the whole 100 s, so OPS-7 forbade the return that the harness demanded. Those that already run still take jobs.
-- An episode of the suite is an expected failure if it shows only [one open leak](bugs/abandoned_nested_capture_leaks_its_clone.md).
 
 ## New faults
 

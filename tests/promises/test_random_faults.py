@@ -1,6 +1,5 @@
 """Short seeded episodes of the promise check."""
 
-import errno
 import shutil
 import tempfile
 from pathlib import Path
@@ -11,16 +10,6 @@ from promises.history import DEFAULT_SLACK_SECONDS, History, read_events
 from promises.local_check import LocalOptions, start_local_check
 from promises.rules import find_violations
 from promises.summary import count_coverage
-
-
-def is_abandoned_capture(history, violation):
-    """Whether `violation` is the known issue that test_abandoned_capture.py shows."""
-    resources = violation.evidence.get("resources", {}) if violation.rule == "check_no_leak" else {}
-    return "descriptor anon_inode:[userfaultfd]" in resources and any(
-        fork.parent_host == violation.evidence["host"] and "did not finish in time" in call["error"]
-        for fork in history.forks
-        for call in fork.find_events("fork", is_nested=True, result=-errno.ETIMEDOUT)
-    )
 
 
 def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides):
@@ -35,8 +24,6 @@ def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides
         finally:
             shutil.copytree(directory, tmp_path, dirs_exist_ok=True)
     violations = list(find_violations(history))
-    if violations and all(is_abandoned_capture(history, violation) for violation in violations):
-        pytest.xfail("a nested fork that timed out has leaked its clone's pager, a known issue")
     assert not violations, "\n".join([f"history and logs: {tmp_path}", *map(str, violations)])
     return count_coverage(history)
 
