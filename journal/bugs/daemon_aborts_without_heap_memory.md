@@ -18,8 +18,8 @@ exception could leave wrong state. `tests/known_bugs` has the script.
 `commit_fails_at_descriptor_limit` is open too. Its script also showed a commit on a pool of two hosts that could not store
 its local replica, and still waited 45 s after the limit was raised. No fix was tried.
 
-**Second attempt.** The allocations whose size a guest chooses now check first, with an `mmap` that is undone at once. A large message
+**Second attempt.** Messages and task payloads now check first, with an `mmap` that is undone at once. A large message
 waits up to 10 s for six times its size, and then gives `-ENOMEM`; its recipient's host makes it wait. Mailboxes and task payloads go to files
 while under 128 MiB remain. `test_message_without_heap_space_fails_alone` was the script's case, which failed on the old code.
-Still open: a limit that leaves no room for small allocations. gRPC aborts at the first such failure, and has no hook. The script
-now sets such a limit.
+Still open: every other allocation, such as a capture's list of mappings, which the script now uses. Checks cannot cover them all,
+because gRPC aborts at its first failure and has no hook.

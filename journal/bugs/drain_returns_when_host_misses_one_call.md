@@ -10,3 +10,6 @@
 the 20 s after which clones give up their queue. A `drain` that starts while the host is down does not wait.
 
 **Test.** `test_drain_waits_for_a_job_that_the_host_submits` has that partition now, and was seen to fail on the old code.
+
+The same tester's `drain_returns_before_job_forks_again` restarted the daemon, whose successor has no queue until the job forks again. The 20 s
+now also run after a change of the incarnation. `test_drain_waits_for_a_job_that_has_not_forked_again_yet` was seen to fail on the old code.

@@ -43,8 +43,10 @@ absl::Status ListHosts(const HostArguments& arguments) {
 
 absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host_name) {
   // Only its host knows a task queue, whose clones wait this long for a host without a lease.
+  // After a restart of the daemon, a job forks again within this time too.
   constexpr Duration kQueueHostTimeout = 20s;
   TimePoint queue_expiry_time;
+  uint64_t serving_incarnation = 0;
   std::string previous_load;
   while (true) {
     // Also before the first check: a fork that chose the host before the drain must become visible.
@@ -55,9 +57,12 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
     if (host == hosts.end() || !host->record().is_draining()) {
       return absl::CancelledError(absl::StrCat("the drain of ", host_name, " was canceled"));
     }
-    if (host->is_up()) {
-      queue_expiry_time =
-          host->served_fork_count() > 0 ? Clock::now() + kQueueHostTimeout : TimePoint();
+    const uint64_t incarnation = host->record().host().incarnation();
+    if (host->is_up() && host->served_fork_count() > 0) {
+      queue_expiry_time = Clock::now() + kQueueHostTimeout;
+      serving_incarnation = incarnation;
+    } else if (host->is_up() && incarnation == serving_incarnation) {
+      queue_expiry_time = {};
     }
     if (host->clone_count() + host->served_fork_count() + host->replica_count() == 0) {
       if (Clock::now() < queue_expiry_time) continue;

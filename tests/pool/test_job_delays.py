@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import signal
 import sys
 import time
 
@@ -50,6 +51,20 @@ def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     (tmp_path / "gate").unlink()
     assert read_output(job) == EXPECTED_OUTPUT
     assert drain.wait(timeout=60) == 0
+
+
+def test_drain_waits_for_a_job_that_has_not_forked_again_yet(create_pool, tmp_path):
+    pool = create_pool(4)
+    client = Client(pool, tmp_path)
+    client.start_ready_parent()
+    job, _ = client.start_gated_job("--host=host1", "--clone-hosts=host2,host3")
+    drain = pool.start_command("drain", "host1")
+    assert "1 served forks" in drain.stderr.readline()
+    job.send_signal(signal.SIGSTOP)
+    pool.inject_fault("host1", "restart")
+    time.sleep(3)  # Exceeds the interval at which the command polls, and a reconnection.
+    job.send_signal(signal.SIGCONT)
+    assert drain.poll() is None
 
 
 def test_drain_does_not_wait_for_the_open_queue_of_a_killed_fork(create_pool):

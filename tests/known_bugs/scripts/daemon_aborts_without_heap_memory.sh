@@ -3,18 +3,20 @@
 # Expected: only the call that needs the memory fails. The control sets no limit.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
-import contextlib, resource, sys
+import contextlib, mmap, resource, sys
 import flockfork
 cluster = flockfork.fork(1, timeout=120)
 if cluster.is_clone:
     sys.exit()
 cluster.join_clones()
 daemon_pid = int(sys.argv[1])
+regions = [mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, index % 2) for index in range(60000)]
+with open(f"/proc/{daemon_pid}/status") as file:
+    data_bytes = int(file.read().partition("VmData:")[2].split()[0]) << 10
 if not sys.argv[2]:
-    resource.prlimit(daemon_pid, resource.RLIMIT_DATA, (1 << 20, -1))
+    resource.prlimit(daemon_pid, resource.RLIMIT_DATA, (data_bytes + (12 << 20), -1))
 with contextlib.suppress(OSError):
-    for _ in range(2000):
-        cluster.send_message(0, bytes(64 << 10))
+    flockfork.fork(1, timeout=30)
 PYTHON
 get_daemon_pid() { flockfork local status | awk '$1 == "host0" {print $3}'; }
 daemon_pid=$(get_daemon_pid)
