@@ -19,4 +19,5 @@ Waiting for the daemon would delay the exit and still miss a long outage. Cost: 
 `test_release_of_a_handle_without_a_daemon_marks_read_results_as_collected` was seen to fail on the old code.
 
 The script ended with `_exit(0)`, and that case cannot be fixed: no code of Flockfork runs, so it leaves the same trace as a crash
-before the results were saved, after which an expiry would lose them. It is now a stated limit.
+before the results were saved, after which an expiry would lose them. It stays a known issue with that script, as does a container
+that lacks the directory.

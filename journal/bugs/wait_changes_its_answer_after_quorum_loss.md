@@ -19,7 +19,7 @@ demand was a further cause of `late_clone_hides_task_outcome`, by reading.
 **Rejected.** Keeping a fork `running` until its queue decides: an owner that waits for the fork before it receives would hang.
 
 **Cost.** Without a quorum, the clones of a complete queue stay until etcd returns. A fork whose last clone fails before the last
-output is received stays failed, although its owner gets every output.
+output is received stays failed, although its owner gets every output. That is the known issue `fork_fails_although_its_queue_completes`.
 
 **Tests.** `test_final_state_stays_when_the_queue_completes_later` and
 `test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds`, both seen to fail on the old code.

@@ -1,0 +1,20 @@
+#!/bin/bash
+# Defect: a parent reads its result, and calls _exit(0) while its daemon is down. The result never counts as collected, so the fork never expires.
+# Expected: the fork expires. The control keeps the daemon running.
+. "$(dirname "$0")/../setup.sh" --hosts 2 --set retention.max_age_seconds=1
+cat >parent.py <<'PYTHON'
+import flockfork, os, subprocess, time
+with flockfork.fork(1, timeout=120) as cluster:
+    if cluster.is_clone:
+        cluster.commit_result(b"result")
+cluster.read_result(1)
+time.sleep(1)
+if not os.environ.get("CONTROL"):
+    subprocess.run("flockfork local fault host0 kill-daemon".split(), check=True)
+os._exit(0)
+PYTHON
+timeout 240 flockfork run -- /usr/bin/python3 parent.py || exit 2
+[ -n "$CONTROL" ] || flockfork local fault host0 restart || exit 2
+sleep 18
+check_equal "replica files after retention.max_age_seconds" 0 "$(find "$FLOCKFORK_POOL"/host*/data -name 'result-*' | wc -l)"
+exit "$exit_status"
