@@ -321,3 +321,10 @@ def test_nftw_removes_trailing_slashes_in_a_task(shared_pool, tmp_path):
     statement = """visit = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(b'.'.__eq__)
 assert ctypes.CDLL(None).nftw(b'.//', visit, 8, 0) == 1"""
     create_job(tmp_path, statement, "import ctypes").run_map(shared_pool)
+
+
+def test_python_script_without_suffix_can_warn_in_a_task(shared_pool, tmp_path):
+    script = "import os, sys; open(sys.argv[1]).read(); os.path.exists('index/tool')"
+    (create_local_indexes(tmp_path)[1] / "tool").write_text(script)
+    job = MapJob(tmp_path, [sys.executable, "parent/copy/tool", "{}"], (READS[0][:2],))
+    check_job_with_local_indexes(shared_pool, job, None)

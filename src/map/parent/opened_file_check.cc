@@ -58,6 +58,15 @@ absl::Status CompareListing(const OpenedFile& directory, const std::string& pare
   return MakeListingError(directory.path, "one of its entries is missing on the parent's host");
 }
 
+// Returns a canonical path, or an empty string.
+std::string FindPythonScript(const ProcessDescription& parent) {
+  const auto script = std::ranges::find_if(
+      parent.arguments, [](const std::string& argument) { return !argument.starts_with('-'); });
+  if (!parent.executable_name.starts_with("python") || script == parent.arguments.end()) return "";
+  std::error_code error;
+  return canonical(parent.LocateFile(*script), error);
+}
+
 // Programs also test for the directories of their settings, caches and outputs. So only one counts
 // that is older than the command, and that is an argument or below the working directory.
 bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
@@ -75,14 +84,8 @@ bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
     if (entry.path().extension() == ".py" || entry.path().extension() == ".dist-info") return false;
   }
   // Python's search path starts with the directory of its script.
-  const auto script = std::ranges::find_if(
-      parent.arguments, [](const std::string& argument) { return !argument.starts_with('-'); });
-  if (parent.executable_name.starts_with("python") && script != parent.arguments.end() &&
-      canonical(parent.LocateFile(*script), error)
-          .native()
-          .starts_with((canonical(parent_path, error) / "").native())) {
+  if (FindPythonScript(parent).starts_with((canonical(parent_path, error) / "").native()))
     return false;
-  }
   const std::string relative_path = (parent.working_directory / path)
                                         .lexically_normal()
                                         .lexically_relative(parent.working_directory);
@@ -114,6 +117,10 @@ absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t st
       parent_file.version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
     }
     if (parent_file.version == file.version) continue;  // Both hosts have the very same file.
+    // Python looks for the source of a warning.
+    if (std::error_code error;
+        IsMissing(file) && std::filesystem::equivalent(path, FindPythonScript(parent), error))
+      continue;
     if (IsMissing(file)) return MakeOpenedFileError(file.path, "is missing on a clone's host");
     if (IsMissing(parent_file)) {
       return MakeOpenedFileError(file.path, "is missing on the parent's host");

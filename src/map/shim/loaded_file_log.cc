@@ -84,6 +84,12 @@ absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
   return MakeErrnoError("cannot log the use of %s", path);
 }
 
+uint64_t ReadWorkingDirectoryDevice() {
+  struct stat status {};
+  stat(".", &status);
+  return status.st_dev;
+}
+
 // File times come from the coarse clock, so a second write within one tick keeps the version.
 void WaitForNextClockTick(int64_t change_time_ns) {
   while (ReadFileClockNanoseconds() == change_time_ns) std::this_thread::sleep_for(1ms);
@@ -96,7 +102,7 @@ const char* GetResidentLogPath() {
   return path;
 }
 
-absl::StatusOr<int> CreateTaskFileLog() {
+absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory) {
   const int64_t time_ns = ReadFileClockNanoseconds();
   const UniqueFd file(memfd_create(absl::StrCat(kTaskLogNamePrefix, time_ns).c_str(), MFD_CLOEXEC));
   const int fd = file.IsValid() ? fcntl(file.Get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1) : -1;
@@ -105,7 +111,24 @@ absl::StatusOr<int> CreateTaskFileLog() {
   }
   GetTaskLogPointer() =
       new TaskLog{true, time_ns, GetProcPath(getpid(), absl::StrCat("fd/", fd)), fd, GetFileId(fd)};
+  FF_RETURN_IF_ERROR(
+      AppendEntry({.device = ReadWorkingDirectoryDevice(), .access = FileAccess::kWorkingDirectory},
+                  working_directory));
   return fd;
+}
+
+std::optional<std::string> FindTaskWorkingDirectory() {
+  const UniqueFd fd(
+      TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+  FileLogEntry entry;
+  if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
+      entry.access != FileAccess::kWorkingDirectory ||
+      entry.device != ReadWorkingDirectoryDevice()) {
+    return std::nullopt;
+  }
+  std::string path(entry.path_length, '\0');
+  return pread(fd.Get(), path.data(), path.size(), sizeof entry) > 0 ? std::optional(path)
+                                                                     : std::nullopt;
 }
 
 int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }

@@ -11,9 +11,13 @@ const char* GetResidentLogPath();
 
 // Called in a task's process. Returns the descriptor of a new log, which stays open. The processes
 // that the task starts append to it too, for as long as that process exists.
-absl::StatusOr<int> CreateTaskFileLog();
+absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory);
 
-// Returns the time of that call in all those processes, by ReadFileClockNanoseconds, and else 0.
+// Returns that `working_directory`, unless the caller has moved to another file system.
+std::optional<std::string> FindTaskWorkingDirectory();
+
+// Returns the time of CreateTaskFileLog in all those processes, by ReadFileClockNanoseconds, and
+// else 0.
 int64_t GetTaskStartNanoseconds();
 
 // Logs an access that is about to happen, if the process has a log and that needs it.

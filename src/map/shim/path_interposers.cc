@@ -13,6 +13,7 @@
 #include "base/unique_fd.h"
 #include "map/shim/call_restart.h"
 #include "map/shim/failed_lookup.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -30,6 +31,9 @@ int InterposeStatAt64(int directory_fd, const char* path, void* status, int flag
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) FF_EXPORT_AS("statx");
 int InterposeChangeDirectory(const char* path) FF_EXPORT_AS("chdir");
+char* InterposeGetDirectory(char* buffer, size_t size) FF_EXPORT_AS("getcwd");
+char* InterposeCheckedGetDirectory(char* buffer, size_t size, size_t capacity)
+    FF_EXPORT_AS("__getcwd_chk");
 int InterposeAccess(const char* path, int mode) FF_EXPORT_AS("access");
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags)
     FF_EXPORT_AS("faccessat");
@@ -140,6 +144,27 @@ int InterposeChangeDirectory(const char* path) {
   const std::optional<UniqueFd> fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
   if (!fd.has_value()) return static_cast<int>(syscall(SYS_chdir, path));
   return fd->IsValid() ? fchdir(fd->Get()) : -1;
+}
+
+// On a host that lacks the working directory, a task is in a deleted one.
+char* InterposeGetDirectory(char* buffer, size_t size) {
+  char* const result = GetNextDefinition<InterposeGetDirectory>("getcwd")(buffer, size);
+  if (result != nullptr || errno != ENOENT) return result;
+  std::optional<std::string> path;
+  CallShim([&path](Shim& /*shim*/) { path = FindTaskWorkingDirectory(); });
+  if (!path.has_value()) return nullptr;
+  if (size != 0 && size <= path->size()) {
+    errno = ERANGE;
+    return nullptr;
+  }
+  void* const copy = buffer != nullptr ? buffer : malloc(std::max(size, path->size() + 1));
+  return copy == nullptr ? nullptr
+                         : static_cast<char*>(memcpy(copy, path->c_str(), path->size() + 1));
+}
+
+char* InterposeCheckedGetDirectory(char* buffer, size_t size, size_t capacity) {
+  FF_CHECK(size <= capacity);
+  return InterposeGetDirectory(buffer, size);
 }
 
 }  // namespace flockfork

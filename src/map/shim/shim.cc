@@ -1,6 +1,7 @@
 #include "map/shim/shim.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -247,7 +248,9 @@ std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) cons
                               status.st_mtim.tv_sec == input.modify_time_seconds;
     if (is_same_file && !input.is_matched_by_spelling) return input_index;
   }
-  return std::nullopt;
+  if (clone_pid_ == 0 || exists || *path == '\0') return std::nullopt;
+  const auto link = input_indexes_by_link_.find(path);
+  return link == input_indexes_by_link_.end() ? std::nullopt : std::optional(link->second);
 }
 
 // Returns an invalid descriptor if the file is not replaced.
@@ -333,6 +336,20 @@ bool Shim::IsStdoutRedirected() const {
   return GetFileId(STDOUT_FILENO) != FileId{config_.stdout_device, config_.stdout_inode};
 }
 
+void Shim::RecordForkPointPaths() {
+  std::error_code error;
+  working_directory_ = std::filesystem::current_path(error);
+  const std::string command_line = ReadTextFile("/proc/self/cmdline").value_or("");
+  for (const absl::string_view argument : absl::StrSplit(command_line, '\0', absl::SkipEmpty())) {
+    for (const std::string& path : SplitIntoPaths(std::string(argument))) {
+      if (const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, path.c_str())) {
+        input_indexes_by_link_[path] = *input_index;
+        input_indexes_by_link_[GetAbsolutePath(AT_FDCWD, path)] = *input_index;
+      }
+    }
+  }
+}
+
 absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
@@ -345,6 +362,7 @@ absl::Status Shim::ForkProgram() {
     FF_RETURN_IF_ERROR(MapEncoderFiles(connection.Get()));
   }
   is_forking_ = true;
+  RecordForkPointPaths();
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());
   FF_RETURN_IF_ERROR(DetachInputPipes());
@@ -369,7 +387,7 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   MarkProcessAsClone();
   auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
   channel_ = channel;
-  FF_ASSIGN_OR_RETURN(const int log_fd, CreateTaskFileLog());
+  FF_ASSIGN_OR_RETURN(const int log_fd, CreateTaskFileLog(working_directory_));
   is_forking_ = false;
   FF_RETURN_IF_ERROR(channel->AttachFileLog(log_fd));
   FF_RETURN_IF_ERROR(channel->RedirectStandardError());

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -71,6 +72,7 @@ class Shim {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsStdoutRedirected() const;
+  void RecordForkPointPaths();
   absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -83,6 +85,9 @@ class Shim {
   bool has_input_argument_ = false;
   bool was_stdout_redirected_at_start_ = false;
   bool may_have_own_mounts_ = true;
+  // These are set at the fork point, and read only in tasks, whose host can lack the paths.
+  std::string working_directory_;
+  std::map<std::string, uint32_t, std::less<>> input_indexes_by_link_;
   // Held during the fork, and for ever in the parent, so that other threads wait for their tasks.
   GuestMutex mutex_;
   bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;

@@ -91,6 +91,7 @@ std::string NormalizePath(const std::filesystem::path& path) {
 // Returns whether every host has entries of its own in the directory `path`, or only this task has
 // the directory.
 bool IsLocalDirectory(const FileLogEntry& entry, const std::string& path, int64_t start_time_ns) {
+  if (NormalizePath(path) == ".") return false;  // The host lacks the working directory.
   std::error_code error;
   const std::string real_path = NormalizePath(std::filesystem::weakly_canonical(path, error));
   struct stat status {};
@@ -140,6 +141,7 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
   std::set<std::string> optional_paths;
   std::map<std::string, FileLogEntry> listings;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& path) {
+    if (entry.access == FileAccess::kWorkingDirectory) return;
     if (entry.access == FileAccess::kDeferredRemoval) {
       removals.push_back({entry.version.inode, path});
     } else if (entry.access == FileAccess::kListing) {
