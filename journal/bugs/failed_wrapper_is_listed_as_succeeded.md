@@ -14,3 +14,20 @@ failed.
 
 **Test.** `test_outcome_of_wrapper_decides_fork_and_merged_files`. Seen to fail on the old code. The remainder is
 `late_wrapper_failure_is_listed_as_succeeded`.
+
+## After 5 s
+
+That script is fixed. The coordinator need not run such a fork: it finishes as before, and frees the hosts and the snapshot, but its
+`task_outcome` is `AWAITING_OWNER`, which is listed as running. The queue replaces it at the confirmation, or with
+`OWNER_FAILED` if `map` ends without one. So does `flockfork kill`, which thereby also ends the wrapper. Correcting a
+succeeded fork afterwards was rejected, since final states never change.
+
+Cost: two new values in etcd's records, and one more write for such a job. Test: `test_fork_runs_until_a_slow_wrapper_ends`, seen to
+fail on the old code.
+
+If the submitting host's daemon restarts meanwhile, or has no lease for 5 minutes, the janitor fails the fork, so that it
+becomes final. The job can still succeed: `daemon_restart_during_wrapper_is_listed_as_failed`. That also happened before,
+within the first 5 s. A rename on the submitting host and a write in etcd cannot be one step, and a job must complete without
+etcd, so some fault always separates them. Success is now never claimed falsely.
+
+No fix is left to try.

@@ -309,7 +309,9 @@ absl::Status AdminSession::SendTimelines() {
 
 absl::StatusOr<ForkState> AdminSession::KillFork() {
   FF_ASSIGN_OR_RETURN(ForkState last_state, ReadFork());
-  if (last_state.record.phase() == proto::ForkRecord::FINISHED) return last_state;
+  if (last_state.record.phase() == proto::ForkRecord::FINISHED &&
+      last_state.GetOverallState() != proto::ForkSummary::RUNNING)
+    return last_state;
   spdlog::info("fork_id={} killed by uid {}", request_.fork_id(), peer_.uid);
   FF_RETURN_IF_ERROR(store_.KillFork(request_.fork_id(), GetEtcdDeadline()));
   const TimePoint deadline = Clock::now() + kExitTimeout;

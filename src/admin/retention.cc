@@ -49,12 +49,41 @@ absl::Status Retention::RemoveExpiredForks(int64_t now_unix_us, const std::stop_
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now_unix_us) const {
+absl::Status Retention::FailOrphanedForks(const std::vector<proto::ForkSummary>& forks) {
+  constexpr Duration kHostLossTimeout = 5min;  // A daemon can outlive its lease.
+  auto previous_loss_times = std::exchange(host_loss_times_, {});
+  ForkStore store(context_.etcd);
+  for (const proto::ForkSummary& summary : forks) {
+    if (summary.state() != proto::ForkSummary::RUNNING) continue;
+    const std::string& fork_id = summary.fork_id();
+    const auto host = context_.hosts.FindKnownHost(summary.parent_host(), GetEtcdDeadline());
+    if (!absl::IsNotFound(host.status())) FF_RETURN_IF_ERROR(host.status());
+    bool is_lost = !host.ok();
+    if (!context_.hosts.FindLiveHost(summary.parent_host(), GetEtcdDeadline()).ok()) {
+      host_loss_times_[fork_id] = previous_loss_times.emplace(fork_id, Clock::now()).first->second;
+      is_lost |= Clock::now() - host_loss_times_[fork_id] > kHostLossTimeout;
+    }
+    const auto fail_fork = [&](proto::ForkRecord& record) {
+      if (record.task_outcome() != proto::ForkRecord::AWAITING_OWNER ||
+          (!is_lost && host->incarnation() == record.parent_host().incarnation())) {
+        return false;
+      }
+      record.set_task_outcome(proto::ForkRecord::OWNER_FAILED);
+      return true;
+    };
+    store.UpdateRecord(fork_id, fail_fork, GetEtcdDeadline())
+        .IgnoreError();  // The next pass retries.
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now_unix_us) {
   FF_ASSIGN_OR_RETURN(auto forks, ForkCatalog(context_.etcd).ListSummaries(GetEtcdDeadline()));
   std::erase_if(forks, [](const proto::ForkSummary& fork) {
     return fork.phase() != proto::ForkRecord::FINISHED &&
            fork.phase() != proto::ForkRecord::ABORTED;
   });
+  FF_RETURN_IF_ERROR(FailOrphanedForks(forks));
   std::ranges::sort(forks, std::greater(), &proto::ForkSummary::finished_unix_us);
   std::vector<std::string> fork_ids;
   // Failed calls, which are not listed, must not displace forks.

@@ -28,7 +28,9 @@ class Retention {
   absl::Status CompactHistory(TimePoint now);
 
  private:
-  absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us) const;
+  absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us);
+  // Fails those of `forks` that await an outcome from a daemon that has ended.
+  absl::Status FailOrphanedForks(const std::vector<proto::ForkSummary>& forks);
   absl::StatusOr<bool> IsInUse(const ForkState& fork) const;
   absl::StatusOr<bool> MayHoldHandle(const ForkState& fork) const;
 
@@ -36,6 +38,7 @@ class Retention {
   RetentionRule rule_;
   // Expired forks that were in use, each with the value of check_count_ at its last check.
   absl::flat_hash_map<std::string, uint64_t> kept_forks_;
+  absl::flat_hash_map<std::string, TimePoint> host_loss_times_;  // By fork ID.
   uint64_t check_count_ = 0;
   TimePoint next_compaction_time_;
   int64_t next_compaction_revision_ = 0;

@@ -7,6 +7,10 @@
 
 #include <cstdint>
 
+// After the last output of a queue with kAwaitConfirmationFlag: ends the clones, but leaves the
+// fork running until the confirmation. Not public API.
+extern "C" int ff_defer_task_outcome(ff_cluster* cluster);
+
 namespace flockfork::task_protocol {
 
 inline constexpr uint64_t kMaxInputBytes = uint64_t{16} << 20;
@@ -39,6 +43,7 @@ enum class Operation : uint16_t {
   kFailTask = 7,
   // Reads task_id and timeout_ms. Reply: value is the result of ff_wait_task_redundant.
   kWaitTaskRedundant = 8,
+  kDeferOutcome = 20,
 };
 
 inline constexpr int64_t kNoTask = -1;

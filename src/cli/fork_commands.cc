@@ -99,6 +99,10 @@ int WaitForFork(const ForkArguments& arguments) {
   if (fork->record().task_outcome() == proto::ForkRecord::TASK_CANCELLED) {
     std::cerr << "flockfork: the fork failed: one of its tasks was cancelled\n";
   }
+  if (fork->record().task_outcome() == proto::ForkRecord::OWNER_FAILED) {
+    std::cerr
+        << "flockfork: the fork failed: its job failed or lost its daemon after the last task\n";
+  }
   if (fork->record().phase() == proto::ForkRecord::ABORTED) {
     std::cerr << "flockfork: the fork was aborted: " << MakePrintable(fork->record().abort_reason())
               << '\n';

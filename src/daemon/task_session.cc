@@ -119,6 +119,10 @@ class ConsumerSession : public TaskSession {
     if (call.operation == Operation::kRequestCredit) {
       return ServeRequestCredit(*queue, call.size_bytes, limit);
     }
+    if (call.operation == Operation::kDeferOutcome) {
+      queue->DeferOutcome();
+      return SendStatus(absl::OkStatus());
+    }
     if (call.operation != Operation::kCloseTasks) return RejectCall();
     queue->CloseTasks();
     return SendStatus(absl::OkStatus());

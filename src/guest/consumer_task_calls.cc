@@ -177,6 +177,13 @@ int64_t ff_submit_task_parts(ff_cluster* cluster, const iovec* parts, size_t par
   return SubmitTask(__func__, cluster, {parts, part_count}, timeout_ms);
 }
 
+int ff_defer_task_outcome(ff_cluster* cluster) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kConsumer); error != 0) return error;
+  SessionUse use(*cluster, cluster->tasks.submission);
+  const int error = use.Acquire(Deadline());
+  return error != 0 ? error : use.Exchange({Operation::kDeferOutcome}, Deadline());
+}
+
 int ff_close_tasks(ff_cluster* cluster) {
   if (const int error = CheckHandle(__func__, cluster, Role::kConsumer); error != 0) return error;
   ConsumerSession& session = cluster->tasks.submission;

@@ -23,6 +23,8 @@ size_t ForkState::CountClones(proto::MemberRecord::State state) const {
 
 proto::ForkSummary::State ForkState::GetOverallState() const {
   const bool is_aborted = record.phase() == proto::ForkRecord::ABORTED;
+  if (record.task_outcome() == proto::ForkRecord::AWAITING_OWNER)
+    return proto::ForkSummary::RUNNING;
   if (!is_aborted && (!IsCommitted() || CountClones(proto::MemberRecord::RUNNING) > 0)) {
     return proto::ForkSummary::RUNNING;
   }

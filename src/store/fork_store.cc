@@ -92,6 +92,9 @@ absl::StatusOr<std::optional<etcd::Comparison>> RequireUndecidedOutcome(const Fo
                                     record.task_outcome() == state.record.task_outcome())) {
     return std::nullopt;
   }
+  if (state.record.task_outcome() == ForkRecord::AWAITING_OWNER &&
+      record.clone_hosts_size() == state.record.clone_hosts_size())
+    return std::nullopt;
   const std::optional<uint32_t> clone_id = FindRunningClone(state);
   if (!state.IsCommitted() || !clone_id) {
     return absl::AbortedError("cannot add clones or set task_outcome, because the fork is final");
@@ -295,6 +298,9 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline,
       record.set_phase(ForkRecord::ABORTED);
       record.set_abort_reason("killed");
       record.set_finished_unix_us(GetUnixMicroseconds());
+    } else if (record.task_outcome() == ForkRecord::AWAITING_OWNER &&
+               cause == ForkRecord::KILL_REQUEST) {
+      record.set_task_outcome(ForkRecord::OWNER_FAILED);
     } else if (record.phase() != ForkRecord::COMMITTED || record.is_killed()) {
       return false;
     }

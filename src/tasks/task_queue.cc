@@ -151,7 +151,16 @@ void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
 void TaskQueue::CloseTasks() {
   const absl::MutexLock lock(&mutex_);
   if (AreAllOutputsTaken()) awaits_confirmation_ = false;
+  if (end_reason_.ok() && std::exchange(is_outcome_deferred_, false)) completion_event_.Notify();
   scheduler_.CloseTasks();
+  UpdateWorkers();
+  changed_.NotifyAll();
+}
+
+void TaskQueue::DeferOutcome() {
+  const absl::MutexLock lock(&mutex_);
+  if (!AreAllOutputsTaken() || !std::exchange(awaits_confirmation_, false)) return;
+  is_outcome_deferred_ = true;
   UpdateWorkers();
   changed_.NotifyAll();
 }
@@ -400,9 +409,12 @@ bool TaskQueue::IsComplete() const {
   return AreOutputsConfirmed();
 }
 
-bool TaskQueue::HasCancelledTask() const {
+proto::ForkRecord::TaskOutcome TaskQueue::GetOutcome() const {
   const absl::MutexLock lock(&mutex_);
-  return has_cancelled_task_;
+  if (is_outcome_deferred_)
+    return end_reason_.ok() ? proto::ForkRecord::AWAITING_OWNER : proto::ForkRecord::OWNER_FAILED;
+  return has_cancelled_task_ ? proto::ForkRecord::TASK_CANCELLED
+                             : proto::ForkRecord::TASKS_COMPLETE;
 }
 
 void TaskQueue::ReleaseWorkers() {

@@ -28,6 +28,8 @@ class TaskQueue : private TaskScheduler::Listener {
   absl::StatusOr<task_protocol::Credit> WaitForCredit(uint64_t input_bytes, const WaitLimit& limit);
   void AddTask(std::shared_ptr<const Payload> input);  // It starts with RunDueActions.
   void CloseTasks();
+  // Serves ff_defer_task_outcome.
+  void DeferOutcome();
   absl::Status MakeFullDiskError() const;
   PayloadStore& GetInputStore() { return *input_store_; }
 
@@ -50,7 +52,8 @@ class TaskQueue : private TaskScheduler::Listener {
   void EndQueue(const absl::Status& reason);
   // True if the tasks are closed and all outputs are taken.
   bool IsComplete() const;
-  bool HasCancelledTask() const;
+  // Requires IsComplete.
+  proto::ForkRecord::TaskOutcome GetOutcome() const;
   // Returns at `deadline`, or once when the queue has become complete.
   void WaitForCompletion(TimePoint deadline) { completion_event_.WaitUntil(deadline); }
   // A complete standalone queue keeps its workers until this call, so that its forks cannot end
@@ -117,6 +120,7 @@ class TaskQueue : private TaskScheduler::Listener {
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
   bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = (flags_ &
                                                        task_protocol::kAwaitConfirmationFlag) != 0;
+  bool is_outcome_deferred_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_cancelled_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);

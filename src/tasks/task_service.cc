@@ -46,6 +46,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     bool is_complete = false;
     TimePoint exit_deadline = TimePoint::max();
     std::set<std::string> released_fork_ids;
+    auto recorded_outcome = proto::ForkRecord::NO_TASK_OUTCOME;
     const auto record_outcomes = [&] {
       for (const std::string& fork_id : queue->GetForkIds()) {
         while (!RecordOutcome(*queue, fork_id).ok())
@@ -54,7 +55,8 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     };
     RunQueue(*queue, [&] {
       const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
-      if (!is_complete && queue->IsComplete()) {
+      if (queue->IsComplete() && recorded_outcome != queue->GetOutcome()) {
+        recorded_outcome = queue->GetOutcome();
         is_complete = true;
         record_outcomes();
         queue->ReleaseWorkers();
@@ -153,11 +155,14 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
 }
 
 absl::Status TaskService::RecordOutcome(const TaskQueue& queue, const std::string& fork_id) {
-  const auto outcome = queue.HasCancelledTask() ? proto::ForkRecord::TASK_CANCELLED
-                                                : proto::ForkRecord::TASKS_COMPLETE;
+  const auto outcome = queue.GetOutcome();
   const auto set_outcome = [outcome](proto::ForkRecord& record) {
     // With stdout_is_result, a failed clone means a missing result.
     if (record.task_outcome() == outcome || record.stdout_is_result()) return false;
+    // After a kill, or if another thread has recorded a later outcome.
+    if (record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME &&
+        record.task_outcome() != proto::ForkRecord::AWAITING_OWNER)
+      return false;
     record.set_task_outcome(outcome);
     if (IsLaunching(record)) {
       record.set_phase(proto::ForkRecord::ABORTED);

@@ -88,6 +88,32 @@ def run_map_on_private_file_system(pool, job):
     )
 
 
+def create_job_in_private_directory(directory, statement):
+    """The program gets its mates through symbolic links."""
+    (directory / "job").mkdir()
+    script = f"""import glob, os, sys
+for path in sys.argv[1:]: print(open(path).read().split()[0])
+{statement}"""
+    wrapper = 'ln -s {1} a && ln -s {2} b && "$0" -c "$1" a b'
+    command = ["sh", "-c", wrapper, sys.executable, script]
+    return MapJob(directory / "job" / "sample", command, (MATES[0][:1], MATES[1][:1]))
+
+
+def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_pool, tmp_path):
+    statement = "print(os.getcwd()); print(os.popen('/bin/pwd -P').read(), end='')"
+    job = create_job_in_private_directory(tmp_path, statement)
+    run_map_on_private_file_system(shared_pool, job)
+    assert job.read_output_lines() == ["@read0/1", "@read0/2", *[f"{tmp_path}/private/sample"] * 2]
+
+
+def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd):
+    job = create_job_in_private_directory(tmp_path, "glob.glob('*')")
+    job.command[2] = '"$0" -c "$1" {1} {2}'
+    with pytest.raises(subprocess.CalledProcessError):
+        run_map_on_private_file_system(shared_pool, job)
+    assert "looks for files in the directory ." in capfd.readouterr().err
+
+
 def test_files_of_tasks_need_no_working_directory(shared_pool, tmp_path, index_directory):
     (tmp_path / "job").mkdir()
     command = [*get_aligner_command("STAR", index_directory), "--outReadsUnmapped", "Fastx"]

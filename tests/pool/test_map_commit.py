@@ -56,6 +56,52 @@ def test_outcome_of_wrapper_decides_fork_and_merged_files(
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == exit_status
 
 
+def start_job_until_clones_have_ended(pool, directory):
+    """Returns the process and the fork's ID. The wrapper exits with the content of `status`."""
+    script = "cat $0; until [ -s status ]; do sleep 0.05; done; read status <status; exit $status"
+    job = MapJob(directory, ["sh", "-c", script, "{}"], READS, clone_count=1)
+    earlier_fork_ids = {row["fork_id"] for row in pool.read_json("forks")}
+    process = pool.start_command(*job.format_arguments("--host=host0"), cwd=directory)
+
+    def list_finished_forks():
+        assert process.poll() is None, process.communicate()
+        fork_ids = {row["fork_id"] for row in pool.read_json("forks")} - earlier_fork_ids
+        rows = [pool.read_json("inspect", fork_id) for fork_id in fork_ids]
+        return [row for row in rows if row["phase"] == "finished"]
+
+    wait_until(list_finished_forks, timeout_seconds=120)
+    (row,) = list_finished_forks()
+    if row["state"] != "running":
+        process.kill()
+        pytest.fail(f"the fork is listed as {row['state']} before the wrapper has ended")
+    return process, row["fork_id"]
+
+
+@pytest.mark.parametrize("ending", ["0", "1", "kill", "SIGKILL"])
+def test_fork_runs_until_a_slow_wrapper_ends(shared_pool, tmp_path, ending):
+    process, fork_id = start_job_until_clones_have_ended(shared_pool, tmp_path)
+    if ending == "kill":
+        shared_pool.run_command("kill", fork_id)
+    elif ending == "SIGKILL":
+        process.kill()
+    else:
+        (tmp_path / "status").write_text(f"{ending}\n")
+    _, stderr = process.communicate(timeout=120)
+    assert (process.returncode == 0) == (ending == "0"), stderr
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == (ending != "0")
+
+
+def test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart(create_pool, tmp_path):
+    pool = create_pool(3)
+    process, fork_id = start_job_until_clones_have_ended(pool, tmp_path)
+    pool.inject_fault("host0", "kill-daemon")
+    pool.inject_fault("host0", "restart")
+    (tmp_path / "status").write_text("0\n")
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+    wait_until(lambda: pool.run_command("wait", fork_id, check=False).returncode in (0, 1))
+
+
 @pytest.mark.parametrize("order", ["12", "21"])
 def test_merged_fifos_can_be_read_in_lockstep(shared_pool, tmp_path, index_directory, order):
     bases = "N" * (2 << 20)  # Exceeds the capacity of a pipe.

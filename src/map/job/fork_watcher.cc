@@ -18,6 +18,7 @@ bool HasLostAllHosts(const proto::ForkDetails& fork) {
     return clone.has_host() && !clone.has_exited();
   };
   return fork.state() == proto::ForkSummary::RUNNING &&
+         fork.record().task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME &&
          std::none_of(fork.members().begin() + 1, fork.members().end(), is_placed);
 }
 

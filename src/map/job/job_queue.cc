@@ -172,6 +172,10 @@ void JobQueue::ConfirmOutputs() const {
   if (const Handle handle = state_.ReadValue(&State::handle)) ff_close_tasks(handle.get());
 }
 
+void JobQueue::DeferOutcome() const {
+  if (const Handle handle = state_.ReadValue(&State::handle)) ff_defer_task_outcome(handle.get());
+}
+
 absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
   while (true) {
     FF_RETURN_IF_ERROR(state_.WaitUntil(&State::handle).status());

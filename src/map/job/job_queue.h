@@ -61,6 +61,8 @@ class JobQueue {
   absl::StatusOr<bool> ReceiveTask(ReceivedTask& task);
   // Call it once all outputs are stored. Only then do the clones end, and the fork succeed.
   void ConfirmOutputs() const;
+  // Ends the clones before that call. The fork is listed as running until then.
+  void DeferOutcome() const;
 
  private:
   using Handle = std::shared_ptr<ff_cluster>;

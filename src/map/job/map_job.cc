@@ -179,14 +179,15 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status ScheduleConfirmation(const proto::ProgramDescription& program,
                                     const SideEffects& effects) {
     // The exit of such a parent waits for the end of the fork's snapshot.
-    if (program.is_in_container() || std::ranges::count(effects.removals, "", &Removal::path) > 0) {
-      return ConfirmOutputs();
-    }
+    const bool waits_for_snapshot =
+        program.is_in_container() || std::ranges::count(effects.removals, "", &Removal::path) > 0;
+    const TimePoint deadline = Clock::now() + (waits_for_snapshot ? 0s : kConfirmationTimeout);
     state_.UpdateValue([](JobProgress& progress) { progress.is_confirmation_pending = true; });
-    StartThread([](MapJob& job) -> absl::Status {
-      FF_RETURN_IF_ERROR(
-          job.state_.WaitUntil(&JobProgress::is_committed, Clock::now() + kConfirmationTimeout)
-              .status());
+    StartThread([deadline](MapJob& job) -> absl::Status {
+      FF_ASSIGN_OR_RETURN(const bool is_committed,
+                          job.state_.WaitUntil(&JobProgress::is_committed, deadline));
+      if (!is_committed) job.queue_.DeferOutcome();
+      FF_RETURN_IF_ERROR(job.state_.WaitUntil(&JobProgress::is_committed).status());
       absl::Status status = job.ConfirmOutputs();
       job.state_.UpdateValue(
           [](JobProgress& progress) { progress.is_confirmation_pending = false; });

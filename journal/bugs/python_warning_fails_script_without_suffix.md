@@ -1,0 +1,11 @@
+# A warning failed a Python script without a suffix
+
+Found by a tester (a model), area `everyday`, as a regression since 0.4.0.
+
+**Symptom.** `python3 bin/filter {}` failed on hosts without the script if it printed a warning.
+
+**Cause.** Python looks for the source line, and only the lookups of `*.py` were exempt from the comparison.
+
+**Fix.** The interpreter's script is exempt under any name.
+
+**Test.** `test_python_script_without_suffix_can_warn_in_a_task`. Seen to fail on the old code.
