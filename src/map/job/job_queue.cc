@@ -44,8 +44,15 @@ absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count
   options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
   max_retained_bytes_ = kRetentionFactor * clone_count * options_.max_input_bytes;
   fork_program_ = std::move(fork_program);
-  FF_ASSIGN_OR_RETURN(const Handle handle, OpenAndFork());
-  state_.UpdateValue([&handle](State& state) { state.handle = handle; });
+  const TimePoint deadline = Clock::now() + kRecoveryTimeout;
+  absl::StatusOr<Handle> handle = OpenAndFork();
+  // A daemon that has just started can still refuse a fork.
+  for (const bool was_daemon_down = is_daemon_down_;
+       was_daemon_down && !handle.ok() && Clock::now() < deadline; handle = OpenAndFork()) {
+    std::this_thread::sleep_for(kRecoveryInterval);
+  }
+  FF_RETURN_IF_ERROR(handle.status());
+  state_.UpdateValue([&handle](State& state) { state.handle = *handle; });
   return absl::OkStatus();
 }
 

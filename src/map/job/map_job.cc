@@ -157,6 +157,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
     const OutputMerger::Writer write = std::bind_front(&OutputFile::Write, &output_);
     FF_RETURN_IF_ERROR(RunTasks(program, write));
+    FF_RETURN_IF_ERROR(parent_->FinishFileChecks());
     FF_RETURN_IF_ERROR(output_.PrepareCommit());
     SideEffects effects = state_.ReadValue(&JobProgress::side_effects);
     // A wrapper script can read the merged files.

@@ -29,6 +29,8 @@ class JobParent {
 
   // Calls CompareWithParentFiles on the parent's host. Succeeds if the parent is lost.
   virtual absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) = 0;
+  // Repeats the comparisons that could not be made. Called after the last of those calls.
+  virtual absl::Status FinishFileChecks() { return absl::OkStatus(); }
 
   // Fails once FinishProgram can no longer succeed.
   virtual absl::Status CheckProgram() { return absl::OkStatus(); }

@@ -3,12 +3,17 @@
 #include <array>
 #include <iostream>
 #include <numeric>
+#include <thread>
 
 #include "admin/framing.h"
 #include "map/output/stale_logs.h"
+#include "map/parent/opened_file_check.h"
 
 namespace flockfork {
 namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kRestartTimeout = 15s;
 
 std::array<OpenedFile, 2> SplitListing(const OpenedFile& directory) {
   std::array parts{directory, directory};
@@ -27,7 +32,16 @@ std::array<OpenedFile, 2> SplitListing(const OpenedFile& directory) {
 }  // namespace
 
 absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
-  FF_ASSIGN_OR_RETURN(const std::string response, CallParent({}));
+  const TimePoint start_time = Clock::now();
+  absl::StatusOr<std::string> result = CallParent({});
+  // A call that has been waiting for the index fails if one of the two daemons restarts.
+  const bool has_waited = Clock::now() - start_time > kRetryInterval;
+  for (const TimePoint deadline = Clock::now() + kRestartTimeout;
+       has_waited && absl::IsUnavailable(result.status()) && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kRetryInterval);
+    result = CallParent({});
+  }
+  FF_ASSIGN_OR_RETURN(const std::string response, std::move(result));
   proto::ProgramDescription program;
   if (!program.ParseFromString(response)) {
     return absl::DataLossError("the description of the resident parent " + name_ + " is malformed");
@@ -56,8 +70,36 @@ absl::Status RemoteParent::CheckOpenedFiles(std::span<const OpenedFile> files) {
       files[0].listing.hashes.size() + files[0].listing.new_hashes.size() > 1) {
     return CheckOpenedFiles(SplitListing(files[0]));
   }
-  const std::string error = CallParent(std::move(call)).value_or("");  // A job outlives its parent.
-  return error.empty() ? absl::OkStatus() : absl::FailedPreconditionError(error);
+  const auto error = check_error_.ok() ? CallParent(std::move(call)) : check_error_;
+  if (error.ok()) return error->empty() ? absl::OkStatus() : absl::FailedPreconditionError(*error);
+  check_error_ = error.status();
+  unchecked_files_.insert(unchecked_files_.end(), files.begin(), files.end());
+  return absl::OkStatus();
+}
+
+absl::Status RemoteParent::FinishFileChecks() {
+  // A call needs etcd, and the daemons of both hosts.
+  for (int call_count = 0; !unchecked_files_.empty(); ++call_count) {
+    if (call_count > 0 && !absl::IsUnavailable(check_error_) &&
+        !absl::IsDeadlineExceeded(check_error_))
+      break;
+    if (call_count == 1) {
+      std::cerr << absl::StrCat(
+          "flockfork: waiting to compare the tasks' files with the parent's: ",
+          check_error_.message(), "\n");
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+    check_error_ = absl::OkStatus();
+    FF_RETURN_IF_ERROR(CheckOpenedFiles(std::exchange(unchecked_files_, {})));
+  }
+  // A job outlives its parent. This host's files are then the only reference.
+  const ProcessDescription this_host{.working_directory = working_directory_};
+  std::erase_if(unchecked_files_, [&](const OpenedFile& file) {
+    return is_in_container_ || file.is_listed ||
+           access(this_host.LocateFile(file.path).c_str(), R_OK) != 0;
+  });
+  return AddContext(CompareWithParentFiles(this_host, /*start_time_ns=*/0, unchecked_files_),
+                    "the resident parent has ended, so the submitting host replaces its host");
 }
 
 absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effects) {

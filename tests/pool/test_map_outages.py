@@ -1,0 +1,74 @@
+"""A job's calls to its parent and its first fork, while a daemon, etcd or the parent is down."""
+
+import os
+import sys
+import time
+
+import pytest
+from local_pool import wait_until
+from map_jobs import MapJob, generate_reads
+from test_map_tasks import create_local_indexes
+
+READS = (generate_reads()[0][:1],)
+LOADING_COMMAND = ["sh", "-c", "touch loading; while [ -e loading ]; do sleep 0.05; done; cat {}"]
+
+
+@pytest.mark.parametrize("fault", ["no_quorum", "parent_exit"])
+def test_files_are_compared_although_the_parent_does_not_answer(create_pool, tmp_path, fault):
+    pool = create_pool(2)
+    for directory, text in zip(create_local_indexes(tmp_path), ("outdated", "current")):
+        (directory / "data").write_text(text)
+    script = """import os, sys, time
+open(sys.argv[1]).read(); os.mkdir("waiting")
+while os.path.exists("waiting"): time.sleep(0.05)
+print(open("index/data").read())"""
+    job = MapJob(tmp_path / "parent", [], READS, clone_count=1)
+    command = ["env", "--chdir", tmp_path, sys.executable, "-c", script, "{}"]
+    parent = pool.start_command("serve", "index", "--", *command, cwd=job.directory)
+    try:
+        assert parent.stdout.readline() == "ready\n"
+        process = pool.start_command(*job.format_arguments("--parent=index"), cwd=job.directory)
+        wait_until((tmp_path / "waiting").exists, timeout_seconds=120)
+        if fault == "no_quorum":
+            pool.inject_fault("store0,store1", "pause")
+            (tmp_path / "waiting").rmdir()
+            assert any("waiting to compare" in line for line in process.stderr)
+            pool.inject_fault("store0,store1", "resume")
+        else:
+            parent.terminate()
+            parent.wait(timeout=120)
+            (tmp_path / "waiting").rmdir()
+        _, stderr = process.communicate(timeout=120)
+        assert process.returncode == 1 and "differs between" in stderr, stderr
+    finally:
+        parent.kill()
+
+
+def test_job_waits_for_a_daemon_that_is_down_at_the_fork_point(create_pool, tmp_path):
+    pool = create_pool(2)
+    job = MapJob(tmp_path, LOADING_COMMAND, READS, clone_count=1)
+    process = pool.start_command(*job.format_arguments("--host=host0"), cwd=tmp_path)
+    wait_until((tmp_path / "loading").exists, timeout_seconds=120)
+    pool.inject_fault("host0", "kill-daemon")
+    os.remove(tmp_path / "loading")
+    time.sleep(1)
+    pool.inject_fault("host0", "restart")
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode == 0, stderr
+
+
+def test_job_waits_for_a_loading_parent_across_a_daemon_restart(create_pool, tmp_path):
+    pool = create_pool(3)
+    parent = pool.start_command("serve", "a", "--host=host0", "--", *LOADING_COMMAND, cwd=tmp_path)
+    try:
+        wait_until((tmp_path / "loading").exists, timeout_seconds=120)
+        arguments = MapJob(tmp_path, [], READS, 1).format_arguments("--host=host1", "--parent=a")
+        process = pool.start_command(*arguments, cwd=tmp_path)
+        wait_until(lambda: any(tmp_path.glob(".flockfork-map-*")), timeout_seconds=120)
+        time.sleep(2)
+        pool.inject_fault("host1", "restart")
+        os.remove(tmp_path / "loading")
+        _, stderr = process.communicate(timeout=120)
+        assert process.returncode == 0, stderr
+    finally:
+        parent.kill()
