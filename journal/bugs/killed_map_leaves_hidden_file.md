@@ -19,3 +19,7 @@ code. The remainder is `failed_job_leaves_files_of_parent`.
 The first version deleted whole directories, which could take another program's files from a `/tmp/USER` that the task had
 created. Now only the paths that the task has written are deleted:
 `test_failed_run_keeps_a_foreign_file_in_its_temporary_directory`.
+
+Two fixes of the remainder were considered and not built. SIGTERM before SIGKILL would run a script's `trap`, but a
+handler that does not exit lets the script continue as if the aligner had ended. Deleting what the parent has created with
+`mkdtemp` would also delete directories that a plain run keeps.

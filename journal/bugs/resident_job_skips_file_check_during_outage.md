@@ -16,3 +16,6 @@ An ended parent's host can be lost, and its job must still finish, so its files 
 lacks, or of a container, is in that case compared only between the tasks. `docs/resident-parents.md` says so.
 
 **Test.** `test_files_are_compared_although_the_parent_does_not_answer`, seen to fail on the old code.
+The remainder is `job_of_ended_parent_accepts_outdated_file`.
+
+No fix is left to try.
