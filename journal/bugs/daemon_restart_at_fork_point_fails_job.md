@@ -9,4 +9,4 @@ Found by a tester (a model), area `everyday`. Scripts: `daemon_restart_at_fork_p
 
 **Fix.** The first fork, and the wait for a resident parent, are repeated for 15 s. A longer wait would hide that a host has no daemon at all.
 
-**Test.** The last two tests of `tests/pool/test_map_outages.py`, seen to fail on the old code.
+**Test.** The two `test_job_waits_for_*` of `tests/pool/test_map_outages.py`, seen to fail on the old code.

@@ -7,6 +7,7 @@
 
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
+#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "map/executable_file.h"
 #include "map/formats/encoder_files.h"
@@ -49,6 +50,11 @@ absl::Status HeldProgram::StartProgram(const CommandExecutor& execute) {
 absl::StatusOr<proto::ProgramDescription> HeldProgram::WaitForForkPoint() {
   FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
   parent_ = DescribeProcess(GetParentPid(), command_.inputs);
+  if (parent_.container_pid != 0 && !HasWrapper()) {  // The job can outlive such a parent.
+    FF_ASSIGN_OR_RETURN(mount_namespace_, OpenProcFile(GetParentPid(), "ns/mnt", O_RDONLY));
+    FF_ASSIGN_OR_RETURN(root_directory_, OpenProcFile(GetParentPid(), "root", O_PATH));
+    parent_.root_fd = root_directory_.Get();
+  }
   FF_ASSIGN_OR_RETURN(
       proto::ProgramDescription program,
       DescribeProgram(GetParentPid(), parent_, command_, profile_options_, merge_planner_));

@@ -70,7 +70,9 @@ class HeldProgram : public JobParent, public std::enable_shared_from_this<HeldPr
   MergePlanner merge_planner_;
   ControlSocket socket_;
   ProgramProcess process_;
-  ProcessDescription parent_;                           // Set by WaitForForkPoint.
+  ProcessDescription parent_;  // Set by WaitForForkPoint.
+  UniqueFd mount_namespace_;
+  UniqueFd root_directory_;
   std::map<pid_t, std::string> programs_without_shim_;  // From kAnnounceExecution.
   UniqueFd parent_stdout_read_end_;
   std::atomic<uint64_t> fork_point_output_bytes_ = 0;

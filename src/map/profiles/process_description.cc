@@ -3,6 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <fstream>
@@ -49,6 +52,15 @@ std::string FindEnvScriptName(const ProcessDescription& process) {
 
 std::filesystem::path ProcessDescription::LocateFile(const std::filesystem::path& path) const {
   if (container_pid == 0) return working_directory / path;
+  if (root_fd >= 0) {
+    const std::string absolute_path = working_directory / path;
+    const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
+    const UniqueFd file(
+        static_cast<int>(syscall(SYS_openat2, root_fd, absolute_path.c_str(), &how, sizeof how)));
+    return absl::StrCat(
+        "/proc/self/fd/", root_fd,
+        ReadProcLink(getpid(), absl::StrCat("fd/", file.Get())).value_or(absolute_path));
+  }
   return absl::StrCat(GetProcPath(container_pid, "root"),
                       ResolvePathOfProcess(container_pid, working_directory / path));
 }

@@ -20,6 +20,7 @@ struct ProcessDescription {
   pid_t container_pid = 0;  // The process's ID, if it has another mount namespace than the command.
   std::string
       env_script_name;  // Of a script whose #! line has started the interpreter through env.
+  int root_fd = -1;     // If not negative, the container's root, also after the process has ended.
 
   // Returns the path by which the command reaches the file that the process names `path`.
   std::filesystem::path LocateFile(const std::filesystem::path& path) const;

@@ -18,10 +18,11 @@ namespace {
 
 // These describe a host or a process, and so are meant to differ.
 constexpr std::array kHostFilePatterns = {
-    "/etc/host*",     "/etc/resolv.conf", "/etc/machine-id", "/etc/passwd",
-    "/etc/group",     "/etc/localtime",   "/etc/timezone",   "/etc/mtab",
-    "/etc/fstab",     "/etc/ld.so.cache", "/etc/*-release",  "/etc/debian_version",
-    "/dev/shm/sem.*", "/tmp/hsperfdata_*"};
+    "/etc/host*",        "/etc/resolv.conf",  "/etc/machine-id", "/etc/passwd",
+    "/etc/group",        "/etc/localtime",    "/etc/timezone",   "/etc/mtab",
+    "/etc/fstab",        "/etc/ld.so.cache",  "/etc/*-release",  "/etc/debian_version",
+    "/dev/shm/sem.*",    "/tmp/hsperfdata_*", "/var/lib/sss/*",  "/run/systemd/*",
+    "/var/cache/nscd/*", "/var/yp/*"};
 
 bool IsHostFile(const std::string& path) {
   return std::ranges::any_of(kHostFilePatterns, [&path](const char* pattern) {
