@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import dataclasses
 import errno
+import itertools
 import logging
 import math
 import time
@@ -69,13 +70,11 @@ class MapJob:
             self._retained_process = process
             wait_start_time = time.monotonic()
             queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
-            self._fork_clones(queue.address, partial(process.start_process, self._close_cluster))
-            self._worker.files.release_files()
-            with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
-                process.call_method("_copy_writable_files")
             reporter = WaitReporter(self._describe_wait)
-            while True:
+            for restart_count in itertools.count():
                 try:
+                    if restart_count == 0:
+                        self._fork_first_clones(process, queue.address)
                     yield from self._exchange_tasks(queue, reporter)
                     return
                 except FlockforkError as error:
@@ -89,6 +88,14 @@ class MapJob:
                     wait_start_time = time.monotonic()
                 queue = self._restart_job(process, resources, wait_start_time)
                 reporter = WaitReporter(partial(process.call_method, "_describe_wait"))
+
+    def _fork_first_clones(self, process: RetainedProcess, address: TaskQueueAddress) -> None:
+        try:
+            self._fork_clones(address, partial(process.start_process, self._close_cluster))
+        finally:
+            self._worker.files.release_files()
+        with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
+            process.call_method("_copy_writable_files")
 
     def _get_queue_timeout(self, wait_start_time: float) -> float | None:
         if self._request.queue_timeout is None:

@@ -189,6 +189,7 @@ class ForkExchange {
       return SetLastError(-ETIMEDOUT, "ff_fork: the checkpoint timed out; raise timeout_ms");
     }
     if (error != 0 && !connection_.IsBroken()) return error;
+    if (agent_error == -EPIPE) agent_error = -ECONNRESET;
     return SetLastError(agent_error, "ff_fork: the checkpoint failed: %s; see the daemon's log",
                         DescribeError(agent_error));
   }

@@ -156,6 +156,19 @@ def test_mapped_write_to_a_large_file_on_tmpfs_fails_the_job(run_script, ending)
     """)
 
 
+def test_job_survives_a_restart_of_the_daemon_during_its_first_fork(run_script):
+    run_script("""
+        parent_pid = os.getpid()
+        def restart_before_capture():
+            if os.getppid() == parent_pid and not os.path.exists("restarted"):
+                pathlib.Path("restarted").touch()
+                restart_daemon()
+        os.register_at_fork(after_in_parent=restart_before_capture)
+        assert flockfork.map(abs, [-1, -2], 1, timeout=60, queue_timeout=60) == [1, 2]
+        assert os.path.exists("restarted")
+    """)
+
+
 def test_accepted_job_forks_again_on_a_draining_host(run_script):
     run_script("""
         def drain_host():
