@@ -18,5 +18,8 @@ end of the alternate stack, the thread's descriptor or the mapping. A coroutine'
 searched to its end only if the thread's signal mask fits a running handler. That read delays such a fork. The test's
 handler now uses 200 KiB, and failed on the old code.
 
-A handler on such a heap that unblocks its own signal, or one that has switched to another coroutine, leaves no trace in
-the thread's state. Its frame is then indistinguishable from the program's data, so no further fix is left to try.
+**Third fix.** A handler on such a heap that unblocks its own signal, or one that has switched to another coroutine, leaves
+no trace in the thread's state. So the restore now replaces `rdtscp; nop` with `lfence; rdtsc` in the clone's vDSO. Both
+have their second instruction at the same offset, and the latter is right from there too. That costs one private page. The
+test checks the clone's code, and failed without this. No second CPU model was available. The third variant, for a CPU
+with neither `rdtscp` nor a serializing `lfence`, relies on the search alone. No fix is left to try.

@@ -13,6 +13,7 @@
 #include "process/guard_advice.h"
 #include "process/limits.h"
 #include "process/range_set.h"
+#include "process/vdso.h"
 #include "restore/collapse_filter.h"
 #include "restore/image_restore.h"
 #include "restore/init_protocol.h"
@@ -23,6 +24,26 @@ namespace {
 void AddMoveCall(AddressRange range, uint64_t new_address, SyscallProgram& program) {
   program.AddCall("mremap of the vDSO", SYS_mremap, range.address, range.size_bytes,
                   range.size_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, new_address);
+}
+
+// A signal frame on a suspended coroutine's stack can return to the second instruction of the
+// parent's time stamp read. Only "lfence; rdtsc" then has a valid result, so the clone gets that
+// variant in a private copy of the page. A kernel that forbids the write keeps its own variant.
+void ReplaceRdtscpInVdso(const Restorer& restorer) {
+  constexpr std::string_view kRdtscpVariant = "\x0f\x01\xf9\x66\x90";
+  constexpr std::string_view kLfenceVariant = "\x0f\xae\xe8\x0f\x31";
+  const auto& mappings = restorer.GetInitialMappings();
+  const auto vdso = std::ranges::find(mappings, "[vdso]", &ProcMapping::name);
+  const std::string_view image = GetVdsoImage();
+  if (vdso == mappings.end()) return;
+  for (size_t offset = 0; (offset = image.find(kRdtscpVariant, offset)) != std::string_view::npos;
+       ++offset) {
+    void* word = nullptr;
+    image.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
+    kLfenceVariant.copy(reinterpret_cast<char*>(&word), kLfenceVariant.size());
+    const Tracee& leader = restorer.GetThreads().front();
+    leader.CallPtrace(PTRACE_POKETEXT, vdso->range.address + offset, word).IgnoreError();
+  }
 }
 
 // The C library holds pointers into the vDSO, so it moves to the parent's address. It gets there by
@@ -180,6 +201,7 @@ void AddMappingCalls(const proto::Mapping& mapping, int fd, SyscallProgram& prog
 absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descriptor,
                                                 const ImageMapping& image, Restorer& restorer,
                                                 FdTable& fd_table) {
+  ReplaceRdtscpInVdso(restorer);
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
   // Memory files are mapped later. Anonymous memory keeps their addresses occupied while the kernel

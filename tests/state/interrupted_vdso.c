@@ -10,11 +10,11 @@
 static greg_t interrupted_address;
 static greg_t* _Atomic saved_address;
 
-/* Returns the second instruction of "lfence; rdtsc", "rdtscp; nop" or "rdtsc; nop". */
+/* Returns the second instruction of "rdtscp; nop", "lfence; rdtsc" or "rdtsc; nop". */
 static greg_t find_patched_instruction(void) {
   /* NOLINTNEXTLINE(performance-no-int-to-ptr) */
   const Elf64_Ehdr* vdso = (const Elf64_Ehdr*)getauxval(AT_SYSINFO_EHDR);
-  const char* sequences[] = {"\x0f\xae\xe8\x0f\x31", "\x0f\x01\xf9\x66\x90",
+  const char* sequences[] = {"\x0f\x01\xf9\x66\x90", "\x0f\xae\xe8\x0f\x31",
                              "\x0f\x31\x0f\x1f\x00"};
   for (int index = 0; index < 3; ++index) {
     const char* match = memmem(vdso, vdso->e_shoff, sequences[index], 5);
@@ -38,6 +38,9 @@ static void* raise_signal(void* argument) { return raise(SIGUSR1) == 0 ? argumen
 static void verify(bool is_clone) {
   const long distance_bytes = labs((long)(*saved_address - interrupted_address));
   EXPECT(is_clone ? distance_bytes == 2 || distance_bytes == 3 : distance_bytes == 0);
+  /* The capture misses a frame on a suspended stack, which must not skip the time stamp read. */
+  /* NOLINTNEXTLINE(performance-no-int-to-ptr) */
+  EXPECT(!is_clone || memcmp((const void*)interrupted_address, "\x66\x90", 2) != 0);
 }
 
 int main(void) {
