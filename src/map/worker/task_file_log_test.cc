@@ -4,6 +4,7 @@
 
 #include "base/file_io.h"
 #include "base/test_support.h"
+#include "base/unique_fd.h"
 
 namespace flockfork {
 namespace {
