@@ -123,7 +123,10 @@ absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeReque
     return ConfirmResponse(member, ResponseCheck(request, response), start_time, deadline);
   };
   FF_RETURN_IF_ERROR(CallWithFailover(deadline, read));
-  FF_RETURN_IF_ERROR(CheckForRollback(response.header(), expected_revision));
+  // The unconfirmed revision of a damaged member would make the others look rolled back.
+  etcd::ResponseHeader header = response.header();
+  if (request.serializable()) header.clear_revision();
+  FF_RETURN_IF_ERROR(CheckForRollback(header, expected_revision));
   return response;
 }
 

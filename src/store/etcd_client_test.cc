@@ -125,7 +125,9 @@ TEST(EtcdClientTest, DamagedMemberDecidesNoReadOrWrite) {
   TestEtcd etcd(3);
   RunOperation(etcd.GetClient(), MakePut("/a/1", "intact"));
   RunOperation(etcd.GetClient(), MakePut("/a/intact", "first"));
+  etcd.RestartMember(0);
   etcd.DamageDatabase(0, "intact", "broken");
+  etcd.RestartMember(0);
   for (const auto& client : CreateClients(etcd)) {
     const auto range = GetValue(client->ReadRange(MakeKeyRead("/a/1"), GetTestDeadline()));
     EXPECT_EQ(range.entries(0).value(), "intact");
@@ -150,7 +152,9 @@ TEST(EtcdClientTest, WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted) {
   };
   GetValue(store.WriteRecord(MakeTestRecord("f", 2), 0, 0, GetTestDeadline()));
   ASSERT_OK(create_member(1, proto::MemberRecord::FAILED));
-  etcd.DamageDatabase(0, "/members/1", "/members/9");
+  // etcd reads a database of under one page from a copy in memory.
+  RunOperation(etcd.GetClient(), MakePut("/padding", std::string(8192, 'x')));
+  etcd.RestartMember(0);
 
   std::atomic<size_t> current_view_count = 0;
   const auto check_state = [&, is_counted = false](const ForkState& state) mutable {
@@ -161,9 +165,11 @@ TEST(EtcdClientTest, WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted) {
   std::vector<std::unique_ptr<ForkWatch>> watches;
   for (const auto& client : clients) {
     watches.push_back(ForkStore(*client).WatchFork("f", check_state));
-    ASSERT_TRUE(
-        Mirror(*client).WaitForValues({}));  // Snapshots arrive in the order of the watches.
+    // Snapshots arrive in the order of the watches.
+    ASSERT_TRUE(Mirror(*client).WaitForValues({}));
   }
+  // Changes the tag of mod_revision, which follows the key and its create_revision of 3.
+  etcd.DamageDatabase(0, "/members/1\x10\x03\x18", "/members/1\x10\x03\x38");
   EXPECT_FALSE(create_member(1, proto::MemberRecord::SUCCEEDED).ok());
   ASSERT_OK(create_member(2, proto::MemberRecord::FAILED));
   EXPECT_TRUE(WaitUntil([&] { return current_view_count == clients.size(); }));

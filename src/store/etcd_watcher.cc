@@ -16,6 +16,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kSnapshotTimeout = 3s;
+constexpr Duration kConfirmationTimeout = 10s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr uint64_t kProbesPerLinearizableRead = 3;
@@ -193,7 +194,7 @@ class EtcdWatcher::Stream {
     const TimePoint now = Clock::now();
     return client_.ConfirmResponse(*client_.members_[selection_ % client_.GetMemberCount()],
                                    ResponseCheck(MakeKeyRead(entry.key()), response), now,
-                                   now + kSnapshotTimeout);
+                                   now + kConfirmationTimeout);
   }
 
   // A member that is paused or cut off just sends nothing. A read then times out, which makes the

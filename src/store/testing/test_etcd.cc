@@ -1,12 +1,12 @@
 #include "store/testing/test_etcd.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/random.h"
 #include "base/subprocess.h"
@@ -126,20 +126,27 @@ void TestEtcd::SignalMember(int index, int signal_number) const {
   FF_CHECK(pids_[index] > 0 && kill(pids_[index], signal_number) == 0);
 }
 
-void TestEtcd::DamageDatabase(int index, const std::string& text, const std::string& replacement) {
-  const std::string path = directory_.GetPath() / addresses_[index] / "member/snap/db";
+void TestEtcd::RestartMember(int index) {
   const auto client = GetValue(EtcdClient::Create(*channels_, {GetEndpoints()[index]}));
   const auto wait_for_member = [&] {
     EXPECT_OK(client->ReadRange(MakeKeyRead("ready"), GetTestDeadline()).status());
   };
   wait_for_member();
-  SignalMember(index, SIGTERM);  // It commits its database first.
+  SignalMember(index, SIGTERM);
   waitpid(std::exchange(pids_[index], 0), nullptr, 0);
-  std::string database = GetValue(ReadTextFile(path));
-  EXPECT_GT(absl::StrReplaceAll({{text, replacement}}, &database), 0);
-  EXPECT_OK(WriteTextFile(path, database));
   StartMember(index);
   wait_for_member();
+}
+
+void TestEtcd::DamageDatabase(int index, const std::string& text, const std::string& replacement) {
+  const std::string path = directory_.GetPath() / addresses_[index] / "member/snap/db";
+  const std::string database = GetValue(ReadTextFile(path));
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  size_t offset = database.find(text);
+  EXPECT_NE(offset, std::string::npos);
+  for (; offset != std::string::npos; offset = database.find(text, offset + 1)) {
+    EXPECT_TRUE(file.seekp(static_cast<std::streamoff>(offset)) << replacement);
+  }
 }
 
 void TestEtcd::StallDisk(int index) {

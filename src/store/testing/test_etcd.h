@@ -38,10 +38,13 @@ class TestEtcd {
   // A member keeps its data when it is killed.
   void StartMember(int index);
   void KillMember(int index);
+  // Shuts the member down, which commits its database, and returns once it answers again.
+  void RestartMember(int index);
   void SignalMember(int index, int signal_number) const;
   // Blocks the member's calls of fdatasync(2) on its log from now on. May be called once.
   void StallDisk(int index);
-  // Overwrites each `text` in the member's database with `replacement`, and restarts the member.
+  // Overwrites each `text` in the member's database with `replacement`. Its index of keys changes
+  // only at its next start.
   void DamageDatabase(int index, const std::string& text, const std::string& replacement);
 
  private:
