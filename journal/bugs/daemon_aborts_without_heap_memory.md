@@ -7,16 +7,13 @@
 **Cause.** The daemon gave up identifying the caller, and nothing handles `std::bad_alloc`.
 
 **Fix.** The daemon tells the library to repeat a call that it has not read. `operator new` waits up to 10 s for memory.
-A commit can still be refused if no descriptor is left for its replica, as `docs/resources.md` says.
+For commits, see `commit_fails_at_descriptor_limit.md`.
 
 **Test.** `test_join_waits_for_a_descriptor` and `test_allocation_waits_for_memory`. Seen to fail on the old code.
 
 **Open.** A longer shortage still aborts, as does any failed allocation of gRPC. Waiting forever would leave a daemon
 that holds its lease and serves nothing, which is worse than a restart. The code is not exception-safe, so catching the
 exception could leave wrong state. `tests/known_bugs` has the script.
-
-`commit_fails_at_descriptor_limit` is open too. Its script also showed a commit on a pool of two hosts that could not store
-its local replica, and still waited 45 s after the limit was raised. No fix was tried.
 
 **Second attempt.** Messages and task payloads now check first, with an `mmap` that is undone at once. A large message
 waits up to 10 s for six times its size, and then gives `-ENOMEM`; its recipient's host makes it wait. Mailboxes and task payloads go to files

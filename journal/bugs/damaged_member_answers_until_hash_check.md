@@ -18,7 +18,7 @@ The script used `etcdctl` on the damaged member, which no change of Flockfork ca
 **Cost.** One further request for each call, and one further connection. It is serializable, and so reaches the leader only if that member lags. A paused
 member delays a daemon's calls once, by 0.4 s.
 
-**Tests.** `DamagedMemberDecidesNoReadOrWrite`, `WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted` and `WorksIfOnlyOneEndpointAnswers`. The script's
+**Tests.** `DamagedMemberDecidesNoReadOrWrite`, `WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted` and `WorksIfOnlyOneEndpointAnswers`. The first two failed with their confirmation disabled. The script's
 control, which has the damage but no partition, failed on the old code and passes now.
 
 **Remaining.** Each case needs a second fault within those 10 s.

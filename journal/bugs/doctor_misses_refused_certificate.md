@@ -8,4 +8,4 @@
 
 **Fix.** `doctor` sends each member a request with the host's certificate. Its remedy and the documented steps name the restart.
 
-**Test.** The end of `test_doctor_names_each_failure_and_its_remedy`.
+**Test.** The end of `test_doctor_names_each_failure_and_its_remedy`. It failed on the old code.

@@ -8,4 +8,4 @@
 
 **Fix.** It unmounts them first.
 
-**Test.** A case of `test_failed_up_names_the_cause_and_leaves_nothing`.
+**Test.** A case of `test_failed_up_names_the_cause_and_leaves_nothing`. It failed on the old code.

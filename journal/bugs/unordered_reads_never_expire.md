@@ -8,4 +8,4 @@
 
 **Fix.** It tracks up to 1,024 separate ranges of each result. Further ones are not counted, so such a result stays until `flockfork remove`.
 
-**Test.** `test_reads_in_any_order_collect_a_result`.
+**Test.** `test_reads_in_any_order_collect_a_result`. It failed on the old code.

@@ -343,6 +343,23 @@ def test_member_with_a_new_address_replaces_its_former_entry(create_pool):
     assert all(member["peerURLs"] == [f"https://{member['name']}:2380"] for member in members)
 
 
+def test_member_at_a_new_address_waits_for_the_removal_of_the_old_one(create_pool):
+    pool = create_pool(4, network_only=True)
+    hosts = ["host0", "host1", "host2"]
+    start_members(pool, hosts, hosts, is_new_cluster=True)
+    wait_until(lambda: pool.run_etcdctl("host2", "put", "key", "confirmed", check=False))
+    power_off(pool, ["host2"])
+    start_members(pool, ["host0", "host1", "host3"], ["host3"])
+    advice = wait_until(lambda: pool.read_daemon_log("host3").partition("run `etcdctl ")[2])
+
+    def remove_member():
+        pool.run_etcdctl("host0", *advice.partition("`")[0].split(), check=False)
+        return "confirmed" in pool.run_etcdctl("host3", "get", "key", check=False)
+
+    wait_until(remove_member)
+    assert len(pool.run_etcdctl("host0", "member", "list").splitlines()) == 3
+
+
 def test_member_that_the_operator_has_removed_does_not_add_itself(create_pool):
     pool = create_pool(3, network_only=True)
     hosts = ["host0", "host1", "host2"]
