@@ -9,3 +9,6 @@ Found by a tester (a model), area `everyday`, as a regression since 0.4.0.
 **Fix.** The interpreter's script is exempt under any name.
 
 **Test.** `test_python_script_without_suffix_can_warn_in_a_task`. Seen to fail on the old code.
+
+The same tester's `python_logged_exception_fails_job` had a related cause: a traceback opens the missing `*.py`. That open is now
+exempt like the lookup. It is a case of `test_directories_and_programs_of_tasks_must_equal_the_parents`, seen to fail on the old code.

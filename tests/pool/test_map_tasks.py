@@ -177,6 +177,7 @@ def check_job_with_local_indexes(pool, job, expected_error):
         ("os.system('busybox stat index/data')", "rm copy/data", "is missing on a clone's host"),
         ("ctypes.CDLL(None).syscall(21, b'index/data', 0)", "rm copy/data", "is missing"),  # access
         ("ctypes.CDLL(None).syscall(2, b'index/data', 0)", "echo >copy/data", "differs"),  # open
+        ("ctypes.CDLL(None).open(b'index/a.py', 0)", ">parent/copy/a.py", None),  # As a traceback.
         ("os.path.islink('index/data')", "rm copy/data", None),
         ("os.lstat('index'); os.path.lexists('index/data')", "rm copy/data", None),  # As realpath.
         ("os.system('rm -f index/data')", "rm copy/data", None),

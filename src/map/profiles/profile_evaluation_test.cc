@@ -49,6 +49,14 @@ TEST(ProfileEvaluationTest, KnowsThatHisat2LearnsFromEarlierReads) {
             "");
 }
 
+TEST(ProfileEvaluationTest, SkippingNoReadIsNoReadLimit) {
+  for (const std::string option : {"-s", "-s ", "-qs", "-qs ", "--skip ", "--ski="}) {
+    const std::string command = "bowtie2-align-s -x ref -U {1} " + option;
+    EXPECT_EQ(DescribeKnownDependence(ParseCommand(command + "0"), {}), "");
+    EXPECT_NE(DescribeKnownDependence(ParseCommand(command + "10"), {}), "") << option;
+  }
+}
+
 TEST(ProfileEvaluationTest, DoesNotVouchForAScriptWithAnAlignersName) {
   ProcessDescription process = ParseCommand("minimap2 ./minimap2 {1}");
   process.executable_name = "python3";
