@@ -13,3 +13,8 @@ file log, so child processes have it too. Paths that a program builds from it ar
 
 **Test.** `test_listing_of_a_missing_working_directory_fails_the_job` and
 `test_task_knows_the_working_directory_and_links_that_its_host_lacks`. Seen to fail on the old code.
+
+A tester (a model) found two regressions, since `stat` and `chdir` did not find the path that `getcwd` returned:
+`glob_of_missing_working_directory_is_empty` and `spawn_pool_hangs_without_working_directory`. `stat` now finds it. In Python,
+`getcwd` fails as before, because a spawned worker also lacks its script. Test:
+`test_python_gets_an_error_for_a_missing_working_directory`.

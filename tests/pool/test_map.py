@@ -100,10 +100,10 @@ for path in sys.argv[1:]: print(open(path).read().split()[0])
 
 
 def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_pool, tmp_path):
-    statement = "print(os.getcwd()); print(os.popen('/bin/pwd -P').read(), end='')"
+    statement = "print(os.popen('ls -d $(/bin/pwd -P)').read(), end='')"
     job = create_job_in_private_directory(tmp_path, statement)
     run_map_on_private_file_system(shared_pool, job)
-    assert job.read_output_lines() == ["@read0/1", "@read0/2", *[f"{tmp_path}/private/sample"] * 2]
+    assert job.read_output_lines() == ["@read0/1", "@read0/2", f"{tmp_path}/private/sample"]
 
 
 def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd):
@@ -112,6 +112,13 @@ def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_p
     with pytest.raises(subprocess.CalledProcessError):
         run_map_on_private_file_system(shared_pool, job)
     assert "looks for files in the directory ." in capfd.readouterr().err
+
+
+def test_python_gets_an_error_for_a_missing_working_directory(shared_pool, tmp_path, capfd):
+    job = create_job_in_private_directory(tmp_path, "os.getcwd()")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_map_on_private_file_system(shared_pool, job)
+    assert "FileNotFoundError" in capfd.readouterr().err
 
 
 def test_files_of_tasks_need_no_working_directory(shared_pool, tmp_path, index_directory):

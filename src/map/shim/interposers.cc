@@ -138,7 +138,8 @@ FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream) {
 
 ssize_t InterposeRead(int fd, void* buffer, size_t size) {
   static auto* const next_read = FindNextDefinition<ssize_t(int, void*, size_t)>("read");
-  CallShim([fd](Shim& shim) { shim.InterceptRead(fd); });
+  // tcmalloc calls read inside its first malloc, where the shim cannot be created.
+  if (Shim::HasPlaceholders()) CallShim([fd](Shim& shim) { shim.InterceptRead(fd); });
   return next_read(fd, buffer, size);
 }
 

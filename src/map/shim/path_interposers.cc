@@ -14,6 +14,7 @@
 #include "map/shim/call_restart.h"
 #include "map/shim/failed_lookup.h"
 #include "map/shim/loaded_file_log.h"
+#include "map/shim/python_caller.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -66,6 +67,12 @@ std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path,
   return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
 }
 
+bool IsMissingWorkingDirectory(const char* path) {
+  char byte = 0;
+  return *path == '/' && syscall(SYS_getcwd, &byte, sizeof byte) < 0 && errno == ENOENT &&
+         FindTaskWorkingDirectory() == path;
+}
+
 // For the calls whose first arguments are a directory and a path.
 template <typename Function>
 int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
@@ -80,6 +87,7 @@ int CallWithPath(int directory_fd, const char* path, int flags, Function functio
     CallShim([&](Shim& shim) {
       const UniqueFd stub = shim.CreateInputStub(directory_fd, path);
       if (stub.IsValid()) result = function(stub.Get(), "", flags | AT_EMPTY_PATH);
+      if (IsMissingWorkingDirectory(path)) result = function(AT_FDCWD, ".", flags);
     });
   }
   return ReportLookup(result, directory_fd, path, flags);
@@ -151,7 +159,11 @@ char* InterposeGetDirectory(char* buffer, size_t size) {
   char* const result = GetNextDefinition<InterposeGetDirectory>("getcwd")(buffer, size);
   if (result != nullptr || errno != ENOENT) return result;
   std::optional<std::string> path;
-  CallShim([&path](Shim& /*shim*/) { path = FindTaskWorkingDirectory(); });
+  CallShim([&path](Shim& /*shim*/) {
+    // Python raises an error instead. With the path, multiprocessing would restart failing workers
+    // forever.
+    if (!HasPythonInterpreter()) path = FindTaskWorkingDirectory();
+  });
   if (!path.has_value()) return nullptr;
   if (size != 0 && size <= path->size()) {
     errno = ERANGE;

@@ -36,6 +36,8 @@ std::string FormatPythonObject(void* (*get_object)()) {
 
 }  // namespace
 
+bool HasPythonInterpreter() { return CallPython<int>("Py_IsInitialized") != 0; }
+
 bool IsCalledByPythonImport() {
   const std::string name = FormatPythonObject([] {
     void* const globals = CallPython("PyEval_GetGlobals");

@@ -9,4 +9,6 @@ bool IsCalledByPythonImport();
 // The same for os.path.realpath and os.path.islink, which treat a missing file like a regular one.
 bool IsCalledByPythonLinkTest();
 
+bool HasPythonInterpreter();
+
 }  // namespace flockfork

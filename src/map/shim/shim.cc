@@ -128,7 +128,6 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
 }
 
 void Shim::InterceptRead(int fd) {
-  if (!has_placeholders_) return;
   const GuestMutexLock lock(&mutex_);
   if (FindPlaceholder(fd) == nullptr) return;
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);

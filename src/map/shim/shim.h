@@ -29,7 +29,8 @@ class Shim {
   // Returns the descriptor that replaces the file `path`, or std::nullopt to open it normally.
   std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags);
 
-  // Called before each read of `fd`.
+  static bool HasPlaceholders() { return has_placeholders_; }
+  // Called before each read of `fd`, if that is true.
   void InterceptRead(int fd);
 
   // Returns whether `fd` stands for an input whose first read is the fork point.
@@ -93,7 +94,7 @@ class Shim {
   bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;
   ProcessPolicy policy_ ABSL_GUARDED_BY(mutex_);
   std::vector<Placeholder> placeholders_ ABSL_GUARDED_BY(mutex_);
-  std::atomic<bool> has_placeholders_ = false;
+  static inline std::atomic<bool> has_placeholders_ = false;
   // From the fork point until a task's process has its file log.
   std::atomic<bool> is_forking_ = false;
   std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
