@@ -74,18 +74,18 @@ int main(int argc, char** argv) {
 
 
 def test_allocator_can_read_while_it_initializes(shared_pool, tmp_path):
-    """As tcmalloc does through libunwind."""
-    source = """#include <unistd.h>
-void* __libc_calloc(size_t count, size_t size);
+    """As tcmalloc does through libunwind, while it holds the lock that its fork handler needs."""
+    source = """#include <pthread.h>
+#include <unistd.h>
 volatile int is_initializing;
-void* malloc(size_t size) {
-  if (is_initializing) _exit(3);
-  return __libc_calloc(1, size);
-}
+void prepare_fork(void) { if (is_initializing) _exit(3); }
 __attribute__((constructor)) void initialize_allocator(void) {
+  pthread_atfork(prepare_fork, NULL, NULL);
   is_initializing = 1;
   is_initializing = read(-1, NULL, 0) > 0;
 }"""
     compile_source(tmp_path, source, "-shared", "-o", "allocator.so")
-    script = f"LD_PRELOAD={tmp_path}/allocator.so:$LD_PRELOAD /bin/true && cat $0"
-    MapJob(tmp_path, ["sh", "-c", script, "{}"], READS).run_map(shared_pool)
+    script = f"LD_PRELOAD=$LD_PRELOAD:{tmp_path}/allocator.so cat $0"
+    job = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "".join(READS[0])
