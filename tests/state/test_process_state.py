@@ -15,6 +15,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "changing_threads",
     "collapsed_memory",
     "discarded_shared_memory",
+    "exiting_threads",
     "image_advice",
     "file_growth",
     "fork_beside_discard",

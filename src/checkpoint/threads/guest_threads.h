@@ -34,6 +34,8 @@ class GuestThreads {
   absl::Status TraceCallerSyscalls();
   absl::Status StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled,
                                       absl::FunctionRef<bool()> needs_stop);
+  // See StoppedThread::InterruptTimedEpollWait.
+  void InterruptTimedEpollWaits();
 
   // Call these in order.
 

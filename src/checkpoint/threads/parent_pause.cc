@@ -132,6 +132,8 @@ absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_
         const DescriptorState state = ReadDescriptorState(parent.pid);
         return state.has_readable_file || has_shared_memory(state);
       });
+  // Event loops, such as those of Python, then compute the remaining time themselves.
+  if (detaches_descriptors_) (*threads)->InterruptTimedEpollWaits();
   if (!status.ok() && may_resume_.HasBeenNotified() && is_state_unchanged()) {
     return absl::OkStatus();
   }

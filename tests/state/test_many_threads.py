@@ -1,0 +1,8 @@
+"""State programs whose threads would take minutes under the emulator."""
+
+from local_pool import BUILD_DIRECTORY
+
+
+def test_threads_fault_while_others_exit(shared_pool, tmp_path):
+    program = BUILD_DIRECTORY / "tests" / "state" / "exiting_threads"
+    shared_pool.run_command("run", "--", program, cwd=tmp_path)
