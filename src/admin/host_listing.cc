@@ -51,7 +51,9 @@ absl::flat_hash_map<std::string, proto::AnnounceDrainReply> AnnounceDrains(
     grpc::ClientContext call;
     SetDeadline(call, deadline);
     proto::Control::Stub stub(channels.GetChannel(hosts[index].record.host()));
-    if (!stub.AnnounceDrain(&call, {}, &replies[index]).ok())
+    const grpc::Status status = stub.AnnounceDrain(&call, {}, &replies[index]);
+    // A daemon before 0.5 lacks the call.
+    if (!status.ok() && status.error_code() != grpc::UNIMPLEMENTED)
       replies[index].set_task_queue_count(1);
   });
   absl::flat_hash_map<std::string, proto::AnnounceDrainReply> replies_by_name;

@@ -346,7 +346,11 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
   const absl::MutexLock lock(&mutex_);
   const TimePoint now = Clock::now();
   // The workers of another fork might not be replaceable.
-  const bool may_dismiss = request.is_pool_contended() && fork_ids_.size() == 1;
+  const auto is_of_this_fork = [&](const auto& entry) {
+    return entry.second.hello.fork_id == request.header().fork_id();
+  };
+  const bool may_dismiss =
+      request.is_pool_contended() && std::ranges::all_of(workers_, is_of_this_fork);
   contention_expiry_time_ = may_dismiss ? now + kContentionLifetime : TimePoint();
   UpdateWorkers();
   proto::TaskDemand demand;

@@ -1,7 +1,7 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
  * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
- * exit_before_receipt|close|nested|started|no_claim */
+ * exit_before_receipt|close|nested|started|no_claim|dismissal */
 #include <errno.h>
 #include <stdlib.h>
 #include <string.h>
@@ -172,6 +172,15 @@ static void end_clone_without_claim(void) {
   EXPECT(receive_output() == 1 && ff_join_clones(cluster, 60000) == 1);
 }
 
+/* Needs a pool with room for two clones. The task's output stays unreceived, so both are idle. */
+static void dismiss_clone_of_second_fork(void) {
+  EXPECT(ff_kill_clones(fork_workers(1, 0, 0)) == 0);
+  ff_cluster* cluster = fork_workers(2, FF_FORK_ELASTIC, 0);
+  while (ff_get_clone_ids(cluster, NULL, 0) == 0) usleep(50000);
+  EXPECT(ff_send_message(cluster, 2, "", 0) == 0);
+  EXPECT(ff_kill_clones(occupy_host()) == 0);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
@@ -188,5 +197,6 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "nested") == 0) fork_workers_from_exiting_clones();
   if (strcmp(arguments[1], "started") == 0) receive_after_queue_timeout();
   if (strcmp(arguments[1], "no_claim") == 0) end_clone_without_claim();
+  if (strcmp(arguments[1], "dismissal") == 0) dismiss_clone_of_second_fork();
   return 0;
 }

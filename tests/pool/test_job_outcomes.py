@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 
 import pytest
@@ -117,6 +118,30 @@ def test_job_that_forks_again_waits_for_its_draining_clone_hosts(pool, tmp_path)
     pool.run_command("drain", "host1", "--cancel")
     (tmp_path / "gate").touch()
     assert process.communicate()[0] == EXPECTED_OUTPUT
+
+
+NESTED_JOB = """
+import flockfork, os, time
+with flockfork.fork(1, timeout=60, max_attempts=1) as cluster:
+    if cluster.is_clone:
+        open("started", "w").close()
+        while not os.path.exists("gate"):
+            time.sleep(0.05)
+        try:
+            flockfork.map(abs, [1])
+        except flockfork.TooFewHostsError:
+            cluster.commit_result(b"refused")
+print(cluster.read_result(1).decode())
+"""
+
+
+def test_job_of_a_clone_does_not_wait_for_draining_hosts(pool, tmp_path):
+    process = pool.start_command("run", "--", sys.executable, "-c", NESTED_JOB, cwd=tmp_path)
+    wait_until((tmp_path / "started").exists)
+    for host in ("host0", "host1", "host2"):
+        pool.run_command("drain", host, "--no-wait")
+    (tmp_path / "gate").touch()
+    assert process.communicate(timeout=60)[0] == "refused\n"
 
 
 def test_job_fails_after_the_loss_of_its_snapshot_and_its_only_clone(create_pool, tmp_path):

@@ -296,3 +296,7 @@ def test_failed_fork_keeps_no_long_host_list_in_etcd(pool):
     assert "usable hosts" in result.stderr
     records = pool.run_etcdctl("store0", "get", "--prefix", "/flockfork/forks/", errors="replace")
     assert "usable hosts" in records and "nabcdab" not in records
+
+
+def test_second_fork_of_a_task_queue_gives_up_an_idle_clone(pool):
+    pool.run_guest("standalone_queue", "dismissal")

@@ -194,7 +194,7 @@ bool CloneProvisioner::CanKnownHostsSuffice() const {
   std::vector<proto::HostRecord> records;
   for (KnownHost& host : *hosts) {
     // A drain only delays a job that has been accepted.
-    if (!request_.placement.is_refused_while_draining) host.record.set_is_draining(false);
+    if (request_.waits_for_draining_hosts) host.record.set_is_draining(false);
     records.push_back(std::move(host.record));
   }
   return RankHosts(records, {}, request_.placement).candidates.size() >= request_.min_clone_count;

@@ -27,6 +27,7 @@ struct ProvisioningRequest {
   TimePoint deadline;
   bool may_queue = false;  // These two are the HostSelector::Options.
   bool is_elastic = false;
+  bool waits_for_draining_hosts = false;
   uint32_t owner_uid = 0;
   int64_t created_unix_us = 0;  // Of the fork, or 0 for a restart.
   std::function<bool()> is_cancelled = [] { return false; };

@@ -222,6 +222,9 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
   placement.is_refused_while_draining =
       enclosing_attempt_ == nullptr &&
       (request_.arguments.flags & guest_protocol::kIgnoreDrain) == 0;
+  // The drain of a clone's own host waits for that clone.
+  const bool waits_for_draining_hosts =
+      enclosing_attempt_ == nullptr && !placement.is_refused_while_draining;
   provisioner_.emplace(
       context_, ProvisioningRequest{.fork_id = GetForkId(),
                                     .epoch = record_.epoch(),
@@ -232,6 +235,7 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
                                     .deadline = deadline_,
                                     .may_queue = true,
                                     .is_elastic = record_.is_elastic(),
+                                    .waits_for_draining_hosts = waits_for_draining_hosts,
                                     .owner_uid = guest_.uid,
                                     .created_unix_us = record_.created_unix_us(),
                                     .is_cancelled = [this] {
