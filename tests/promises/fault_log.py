@@ -18,8 +18,10 @@ DAEMON_RESTART_KINDS = ("kill-daemon", ORDERLY_RESTART_KIND)
 HOST_KILL_KINDS = ("kill", "wipe", OLD_DISK_KIND)
 ETCD_OUTAGE_KIND = "etcd-outage"
 EXTERNAL_KIND = "external"  # Stands for faults of every kind that were not recorded.
+# These faults may cost time, but excuse no failure.
+DELAY_KINDS = ("drop-multicast", "light-loss")
 # A host with one of these faults still reaches etcd and every other host.
-REACHABLE_HOST_KINDS = ("drop-multicast", "fill-disk", "light-loss", KILL_SNAPSHOTS_KIND)
+REACHABLE_HOST_KINDS = ("fill-disk", KILL_SNAPSHOTS_KIND)
 LEASE_SECONDS = 3.0
 MAX_RECOVERY_SECONDS = 10.0
 
@@ -75,7 +77,9 @@ class FaultLog:
     def __init__(self, faults: Sequence[Event], stalls: Sequence[Event]) -> None:
         """`stalls` are the measured intervals in which no etcd member completed a write."""
         store_faults = [fault for fault in faults if fault["host"] in STORE_HOSTS]
-        self._faults = [fault for fault in faults if fault["host"] not in STORE_HOSTS]
+        host_faults = [fault for fault in faults if fault["host"] not in STORE_HOSTS]
+        self._link_delays = [fault for fault in host_faults if fault["action"] in DELAY_KINDS]
+        self._faults = [fault for fault in host_faults if fault["action"] not in DELAY_KINDS]
         self._faults += _find_outages(store_faults, stalls)
         self._store_faults = store_faults
         self._stalls = stalls
@@ -85,7 +89,7 @@ class FaultLog:
     ) -> list[Event]:
         """Returns etcd's outages, and the faults of `hosts`. A partition must separate two of them.
 
-        The fault of one etcd member is never listed, because it must have no effect.
+        DELAY_KINDS and the fault of one etcd member are never listed, because they fail nothing.
         """
         return [
             fault
@@ -105,6 +109,13 @@ class FaultLog:
             fault["action"] in (*kinds, EXTERNAL_KIND) and start_time < fault["end_time"]
             for fault in self.list_faults(start_time, end_time, [host])
         )
+
+    def is_link_delayed(
+        self, start_time: float, end_time: float, hosts: Collection[str] = (ANY_HOST,)
+    ) -> bool:
+        """Whether one of `hosts` had a fault of DELAY_KINDS."""
+        delays = [fault for fault in self._link_delays if {ANY_HOST, fault["host"]} & {*hosts}]
+        return _has_delay(delays, start_time, end_time)
 
     def is_store_stalled(self, start_time: float, end_time: float) -> bool:
         """Whether the probe measured that no etcd member completed a write."""

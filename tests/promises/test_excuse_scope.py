@@ -7,7 +7,9 @@ import pytest
 from promises.history import SINGLE_JOB_USER_IDS
 from promises.requests import FULL_POOL_SETTINGS
 from promises.test_excuses import (
+    PARENT_LOSS,
     SETTINGS,
+    STANDBY_INSPECTION,
     assert_boundary,
     describe_attempt,
     describe_call,
@@ -164,3 +166,48 @@ def test_final_state_of_a_fork_never_changes():
 def test_tasks_decide_the_state_unless_the_fork_was_final_before():
     queues = map(describe_completed_queue, (51, 49))
     assert_boundary("check_commands", describe_fork(is_ordered=True), *queues)
+
+
+@pytest.mark.parametrize("error_number", [errno.EAGAIN, errno.ETIMEDOUT])
+def test_fork_succeeds_if_its_hosts_recover_in_time(error_number):
+    events = [SETTINGS, *describe_call(timeout_ms=60_000), describe_outcome(error_number, 60)]
+    faults = ([describe_fault("a", times=(30, time))] for time in (80, 31))
+    assert_boundary("check_fork_outcome", events, *faults)
+
+
+@pytest.mark.parametrize("host", ["parent", "store0"])
+def test_late_fork_returns_once_its_fault_has_ended(host):
+    faults = ([describe_fault(host, "pause", (35, time))] for time in (59, 36))
+    events = [SETTINGS, *describe_call(), describe_outcome(0, 30)]
+    assert_boundary("check_fork_outcome", events, *faults)
+
+
+def test_clone_is_restarted_after_its_source_has_returned():
+    events = [SETTINGS | {"source_timeout_seconds": 8}, *describe_fork(max_attempts=3)]
+    assert_boundary("check_restarts", events, [LONG_PAUSE], [LONG_PAUSE | {"end_time": 36}])
+
+
+@pytest.mark.parametrize("kind", ["drop-multicast", "light-loss"])
+@pytest.mark.parametrize(
+    "rule, host, events",
+    [
+        ("check_failure_has_cause", "a", describe_fork()),
+        ("check_failure_has_cause", "standby", [*describe_fork(), STANDBY_INSPECTION, PARENT_LOSS]),
+        ("check_fork_outcome", "parent", [*describe_call(), describe_outcome(errno.ETIMEDOUT, 2)]),
+        ("check_job_survives", "submitter", describe_job("job", status=1, error="see fork-job")),
+    ],
+)
+def test_fault_that_only_costs_time_excuses_no_failure(rule, host, events, kind):
+    faults = ([describe_fault(host, action, (31, 42))] for action in ("isolate", kind))
+    assert_boundary(rule, events, *faults)
+
+
+@pytest.mark.parametrize("error_number", [errno.ECONNREFUSED, errno.ESTALE])
+def test_short_pause_neither_refuses_nor_supersedes_the_parent(error_number):
+    events = [*describe_fork(), describe_event("send", time=32, result=-error_number)]
+    assert_boundary("check_errors", events, [EARLY_RESTART], [EARLY_PAUSE])
+
+
+def test_fault_that_ends_an_attempt_excuses_none_of_its_earlier_calls():
+    calls = ([describe_event("send", 1, time, result=-errno.ECONNRESET)] for time in (49, 31))
+    assert_boundary("check_errors", [*describe_fork(), describe_fault("a")], *calls)

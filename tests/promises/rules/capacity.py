@@ -33,14 +33,15 @@ def get_min_host_capacity(fork: Fork) -> int:
     return 1 if "memory_limit_mib" in settings else int(settings.get("max_clone_count", 0))
 
 
-def may_lack_hosts(fork: Fork, end_time: float) -> bool:
+def may_lack_hosts(fork: Fork, end_time: float, start_time: float = 0) -> bool:
     """Whether a host can have refused `fork` or an older one, behind which it then waits."""
     history = fork.history
+    start_time = max(start_time, fork.start_time)
     intervals = list_competing_forks(fork, end_time)
     counts = [sum(first <= time <= last for first, last in intervals) for time, _ in intervals]
     return bool(
-        history.faults.list_faults(fork.start_time, end_time)
-        or list_draining_hosts(history, fork.start_time, end_time)
+        history.faults.list_faults(start_time, end_time)
+        or list_draining_hosts(history, start_time, end_time)
         or max(counts, default=0) >= get_min_host_capacity(fork)
     )
 

@@ -2,6 +2,7 @@
 
 import errno
 from collections.abc import Iterator
+from dataclasses import replace
 
 from promises.fault_log import (
     ANY_HOST,
@@ -61,19 +62,25 @@ def _is_fork_error_permitted(fork: Fork, outcome: Event, has_expired: bool) -> b
         return has_kind(parent_faults, *DAEMON_EXIT_KINDS)
     if -outcome["result"] in DAEMON_ERRORS and (has_fault or _may_lose_snapshot(fork, end_time)):
         return True
+    # A host that has recovered before this time has recovered in time.
+    recent_time = max(fork.start_time, end_time - DEFAULT_TIMEOUT_MS / 1000)
     if outcome["result"] == -errno.ETIMEDOUT:
+        faults = fork.history.faults
         is_short = 0 < fork.call["timeout_ms"] < DEFAULT_TIMEOUT_MS
         # A wait in the queue, or the transfers of other forks, can leave too little time.
         is_busy = len(list_competing_forks(fork, end_time)) >= get_min_host_capacity(fork) > 0
-        may_have_waited = bool(fork.history.settings) and may_lack_hosts(fork, end_time)
-        has_fault = bool(fork.history.faults.list_faults(fork.start_time, end_time))
-        return has_expired and (has_fault or is_short or is_busy or may_have_waited)
+        has_waited = fork.history.settings and may_lack_hosts(fork, end_time, recent_time)
+        times = (recent_time, end_time)
+        is_delayed = faults.list_faults(*times) or faults.is_link_delayed(*times)
+        return has_expired and any((is_delayed, is_short, is_busy, has_waited))
     if outcome["result"] != -errno.EAGAIN:
         return False
     if "starts no new fork" in outcome["error"]:
         return is_refused_by_drain(fork.history, outcome, outcome["error"], [fork.parent_host])
     # A fork waits for busy hosts until its timeout, but not for those that are down or draining.
-    return (may_lack_hosts if has_expired else may_lack_usable_hosts)(fork, end_time)
+    if has_expired:
+        return may_lack_hosts(fork, end_time, recent_time)
+    return may_lack_usable_hosts(fork, end_time)
 
 
 def _may_lose_snapshot(fork: Fork, end_time: float) -> bool:
@@ -86,10 +93,11 @@ def check_fork_outcome(fork: Fork) -> Iterator[object]:
     history = fork.history
     for outcome in fork.find_events("fork"):
         deadline = outcome["call_time"] + (fork.call["timeout_ms"] or DEFAULT_TIMEOUT_MS) / 1000
-        times = (deadline, outcome["time"])
+        times = (outcome["time"] - history.slack_seconds, outcome["time"])
         if outcome["time"] > deadline + history.slack_seconds and not (
             any(is_overlapping(fault, *times) for fault in list_parent_faults(fork, times[1]))
             or history.faults.is_store_delayed(*times)
+            or history.faults.is_link_delayed(*times, [fork.parent_host])
         ):
             yield "late", outcome
         has_expired = outcome["time"] >= deadline
@@ -150,10 +158,17 @@ def _is_error_excused(fork: Fork, call: Event) -> bool:
         return True
     if -call["result"] not in ENDED_MEMBER_ERRORS:
         return False
-    if not call.get("member"):
-        return may_fail_parent_call(fork, call)
     attempt = fork.find_attempt(call)
-    hosts = [attempt.host if attempt else ANY_HOST]
+    hosts = [attempt.host if attempt else ANY_HOST if call.get("member") else fork.parent_host]
+    own_faults = fork.history.faults.list_faults(fork.start_time, call["time"], hosts)
+    if call["result"] == -errno.ECONNREFUSED and not has_kind(own_faults, *DAEMON_EXIT_KINDS):
+        return False
+    if not call.get("member"):
+        if call["result"] == -errno.ESTALE and not may_lose_parent(fork, call["time"]):
+            return False
+        return may_fail_parent_call(fork, call)
+    if attempt:  # The cause of its failure must precede the call's return.
+        attempt = replace(attempt, end_time=min(attempt.end_time, call["time"]))
     is_task_call = "task" in call.get("name", call["kind"])
     if is_task_call:  # No standby replaces the queue.
         hosts.append(fork.parent_host)

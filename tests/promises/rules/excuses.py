@@ -123,7 +123,12 @@ def may_lack_pages_for_restart(fork: Fork, attempt: Attempt) -> bool:
     timeout_seconds = settings.get("source_timeout_seconds", DEFAULT_SOURCE_TIMEOUT_SECONDS)
     # Pages need no etcd.
     faults = [f for f in _list_source_interruptions(fork, attempt) if f["host"] != ANY_HOST]
-    return _may_lose_source(fork, attempt) or measure_longest_outage(faults) >= timeout_seconds
+    # The attempt ends during the outage. Only a further fault can delay the record of that.
+    times = (attempt.end_time - fork.history.slack_seconds, attempt.end_time)
+    has_timed_out = measure_longest_outage(faults) >= timeout_seconds and any(
+        is_overlapping(fault, *times) for fault in faults + list_attempt_faults(fork, attempt)
+    )
+    return has_timed_out or _may_lose_source(fork, attempt)
 
 
 def get_attempt_limit(fork: Fork, clone_id: int) -> int:

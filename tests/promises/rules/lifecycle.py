@@ -47,7 +47,8 @@ def _has_restart_timed_out(fork: Fork, attempt: Attempt) -> bool:
     settings = fork.history.settings
     timeout_seconds = settings.get("restart_timeout_seconds", DEFAULT_RESTART_TIMEOUT_SECONDS)
     has_expired = not attempt.host and attempt.end_time - attempt.request_time >= timeout_seconds
-    return has_expired and not fork.is_elastic and may_lack_hosts(fork, attempt.end_time)
+    lacks_room = has_expired and may_lack_hosts(fork, attempt.end_time, attempt.request_time)
+    return lacks_room and not fork.is_elastic
 
 
 def check_final_states(fork: Fork) -> Iterator[object]:

@@ -68,6 +68,8 @@ def check_message_delivery(fork: Fork) -> Iterator[object]:
         hosts = [attempt.host for attempt in fork.attempts]
         if not fork.audit or list_parent_faults(fork, timeout["time"], hosts):
             continue
+        if fork.history.faults.is_link_delayed(timeout["call_time"], timeout["time"]):
+            continue
         # The daemon reads the sender's attempt from etcd before it delivers a message.
         if fork.history.faults.is_store_delayed(timeout["call_time"], timeout["time"]):
             continue
