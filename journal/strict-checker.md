@@ -3,7 +3,7 @@
 The promise checker reported no violation for 0.4.0, while testers (models) found many bugs. A review by a model
 listed where it excused more than a promise does (T4 to T17), and which tests had lost their workload (T21).
 
-The rules were narrowed twice, the second time after an [independent audit](checker-audit.md).
+The rules were narrowed three times: at first, and after each of two independent audits, the [first](checker-audit.md) and the [second](checker-audit-2.md).
 
 ## State of each entry
 
@@ -21,15 +21,27 @@ that it rejects. The rejected one was also given to the previous rules, which ac
 | T9 | Closed in the full check, open in the suite | Files that the periodic audit leaves. The suite still ages files and restarts the daemon, because the audit takes up to 7 minutes. A quarantined replica without a fault of one of the clone's hosts | `test_replica_stays_in_quarantine_only_after_a_fault` |
 | T10 | Closed | "threads remapped" beside an idle thread, unless the same calls succeed without `MREMAP_DONTUNMAP`. It runs 10 seeds | `test_mapping_calls_act_as_in_the_parent` in `test_random_mappings.py`, which is no rule over a history |
 | T11 | Closed in the full check. The suite keeps 0.4.0's tolerance of 2 s | `-EAGAIN` before the timeout while `min_clone_count` hosts are usable, or at it after a mere collision. `-ETIMEDOUT` before the timeout. `-ECONNREFUSED` with a running daemon. A return over 0.5 s late, whatever the load. Nine in ten forks of the basic workload have the default timeout of 5 s; the guests of other tests keep 60 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room`, `test_fork_fails_early_only_if_too_few_hosts_are_usable`†, `test_eagain_needs_enough_simultaneous_forks_to_fill_a_host`†, `test_connection_is_refused_only_without_a_daemon`†, `test_fork_is_late_only_by_a_fault_at_its_deadline`† |
-| T12 | Open for one case, the first of the last table | Either verdict, unless the daemon ended before it could reach etcd. A final state of a fork that changes | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended`, `test_final_state_of_a_fork_never_changes`† |
+| T12 | Open for two cases: a lost outcome, and a fork that is final before its queue | Either verdict, unless the daemon ended before it could reach etcd. A final state of a fork that changes | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended`, `test_final_state_of_a_fork_never_changes`† |
 | T13 | Closed | Failed attempts beyond a host's capacity or on a sibling's host. Any new attempt on a draining host. Any attempt, also a failed one, that outlasts `drain` | `test_failed_attempt_occupies_its_host_until_its_last_event`, `test_draining_host_gets_no_restart_and_ends_idle`, `test_failed_attempt_does_not_outlast_a_drain`† |
-| T14 | Closed | Overtaking by over 0.5 s, with clone hosts, after an earlier fault, or during one of an etcd member. A dismissal that spares only a failed clone. Claims that end with the daemon of a running parent | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use`, `test_fault_of_one_etcd_member_excuses_no_overtaking`†, `test_dismissal_spares_a_clone_that_has_not_failed`, `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
-| T15 | Closed | An undocumented error. A timeout of a commit, read or send after the fault of one other host. `-ENOSPC` without a full disk during the call. A join, kill or read that fails by a restart of the daemon. Any error of an inherited file. An unplanned SIGKILL | `test_fault_excuses_only_its_own_errors`, `test_fault_of_one_other_host_excuses_no_timeout`†, `test_enospc_needs_a_full_disk`, `test_enospc_needs_a_full_disk_during_the_call`†, `test_join_survives_a_restart_of_the_daemon`†, `test_no_fault_excuses_an_error_of_an_inherited_file`, `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
+| T14 | In part: without clone hosts, a fault of any host excuses overtaking, since no record shows failed starts | Overtaking by over 0.5 s, with clone hosts, after an earlier fault, or during one of an etcd member. A dismissal that spares only a failed clone. Claims that end with the daemon of a running parent | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use`, `test_fault_of_one_etcd_member_excuses_no_overtaking`†, `test_dismissal_spares_a_clone_that_has_not_failed`, `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
+| T15 | In part: except for `-ECONNREFUSED`, `-ENOSPC` and a parent's `-ESTALE`, documented errors are not matched with kinds of fault | An undocumented error. A timeout of a commit, read or send after the fault of one other host. `-ENOSPC` without a full disk during the call. A join, kill or read that fails by a restart of the daemon. Any error of an inherited file. An unplanned SIGKILL | `test_fault_excuses_only_its_own_errors`, `test_fault_of_one_other_host_excuses_no_timeout`†, `test_enospc_needs_a_full_disk`, `test_enospc_needs_a_full_disk_during_the_call`†, `test_join_survives_a_restart_of_the_daemon`†, `test_no_fault_excuses_an_error_of_an_inherited_file`, `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
 | T16 | Closed for forks without a fault, drain or full host. Otherwise limited by the record: see the last table | A host in `repeated_restore_hosts` without a cause. Reuse by a restart on a new host, however slow `ff_fork` was and however many restarts there are, unless the daemon logged a search for spares | `test_repeated_restore_excuses_reuse_only_with_a_cause`, `test_restart_reuses_pages_only_on_a_host_that_had_them`, `test_restart_after_a_slow_fork_reuses_pages_only_if_a_spare_was_sought`† |
 | T17 | Closed as the issue asks: CI runs a short episode of every profile. They stay small: 4 to 15 s, one seed, 6 hosts, 24 MiB | | `test_profiles.py`, `test_random_faults.py` |
 | T21 | Closed, with one weaker assertion | See [below](#changed-workloads-t21) | Named there |
 
 `test_restart_is_omitted_only_without_pages` lost its case "etcd minority": both of its histories are now rejected, and the † test has the outage.
+
+### After the second audit
+
+Its nine findings led to these changes, which nobody else has reviewed. The tests are in `test_excuse_scope.py`, and the rules of 545bb08 accepted each rejected history.
+
+| Finding | Now | Test |
+|---|---|---|
+| 1 | The fault or drain must act in the last 5 s of the timeout, or during a restart's wait | `test_fork_succeeds_if_its_hosts_recover_in_time` |
+| 2 | It must act until the late return | `test_late_fork_returns_once_its_fault_has_ended` |
+| 3, 5, 7, 8, 9 | Lost multicast and 2% loss are no faults for any rule, except that they may delay a fork or message. This also checks MEM-18. Any other fault of a standby (5), of two hosts (7) or of any host (9) still counts | `test_fault_that_only_costs_time_excuses_no_failure`, for 3, 5 and 8 |
+| 4 | The outage must last until the attempt's end | `test_clone_is_restarted_after_its_source_has_returned` |
+| 6 | `-ECONNREFUSED` needs an ended daemon, a parent's `-ESTALE` a lost parent, and the cause must precede the call's return | `test_short_pause_neither_refuses_nor_supersedes_the_parent`, `test_fault_that_ends_an_attempt_excuses_none_of_its_earlier_calls` |
 
 ## Remaining excuses
 
@@ -71,6 +83,8 @@ No promise of that list grants the following. They remain for the stated reasons
 | A host counts as possibly full beside `max_clone_count` other forks, or beside one where memory is limited. For `-ETIMEDOUT` they need not be simultaneous | No record shows reservations |
 | A restart may reuse pages after a fault, a drain or a possibly full host, after 3 s without a host, or if its user has another fork (T16) | No record names former standbys, or the hosts of a restore that timed out |
 | The suite has a tolerance of 2 s, and accelerates the disk audit (T9, T11) | Other tests load the machine, and CI has no 7 minutes for an episode |
+| A fault counts for 3 to 10 s after its end | The lease, and TCP's backoff |
+| A restart may get a host that has been draining for `--slack-seconds` (OPS-7) | The host can have been reserved for a sibling's restart before |
 | `--external-faults` excuses every error (T17) | Faults on separate machines can be recorded instead; guarantees.md has the format |
 
 These were loosened:
