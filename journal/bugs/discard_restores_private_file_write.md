@@ -23,3 +23,7 @@ The attempt still fails for a program's data segment, beyond 16 MiB, and in nest
 
 **Tests.** `tests/state/reverted_file_page.c` and `test_discard_never_restores_a_private_write_to_a_file`. Both failed on
 the old code.
+
+**Review.** `discard_restores_write_to_dontfork_file_mapping.sh` (area `review_paging`) showed that the snapshot's page map
+lacks `MADV_DONTFORK` memory. The capture now reads that part from the paused parent, and `reverted_file_page.c` has the
+case. A range of `ff_mark_scratch` stays zero after a discard. `reverted_data_page.c` checks the failure of the attempt.

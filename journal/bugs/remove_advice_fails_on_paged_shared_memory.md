@@ -10,3 +10,7 @@ Found by a model that read the documents: `remove_advice_fails_on_paged_shared_m
 `fork(2)` child fetches the pages first. A call that bypasses the library, or one on a read-only mapping, still fails.
 
 **Test.** `tests/state/paged_shared_memory.c`. It failed on the old code.
+
+**Review.** `remove_advice_allocates_sparse_shared_memory.sh` (area `review_paging`) showed that the zeroing allocated a whole
+sparse object. Skipping absent pages would keep unfetched or swapped bytes. So a process may allocate 64 MiB in that way, and
+then gets `EPERM` again. That remainder is open, and the expected failure shows it.

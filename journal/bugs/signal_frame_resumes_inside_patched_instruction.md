@@ -14,12 +14,12 @@ stack is not covered.
 on the old code.
 
 **Second fix** (`deep_signal_frame_keeps_vdso_address.sh`). The search now covers the used part of each stack: up to the
-end of the alternate stack, the thread's descriptor or the mapping. A coroutine's stack can lie in a large heap, which is
-searched to its end only if the thread's signal mask fits a running handler. That read delays such a fork. The test's
+end of the alternate stack, the thread's descriptor or the mapping. Beyond 8 MiB it covers only 64 KiB: searching a heap with
+coroutine stacks to its end made forks time out (`coroutine_stack_scan_times_out_fork.sh`, area `review_paging`). The test's
 handler now uses 200 KiB, and failed on the old code.
 
-**Third fix.** A handler on such a heap that unblocks its own signal, or one that has switched to another coroutine, leaves
-no trace in the thread's state. So the restore now replaces `rdtscp; nop` with `lfence; rdtsc` in the clone's vDSO. Both
+**Third fix.** The search misses a deep handler on such a heap, and one that has switched to another coroutine.
+So the restore now replaces `rdtscp; nop` with `lfence; rdtsc` in the clone's vDSO. Both
 have their second instruction at the same offset, and the latter is right from there too. That costs one private page. The
 test checks the clone's code, and failed without this. No second CPU model was available. The third variant, for a CPU
 with neither `rdtscp` nor a serializing `lfence`, relies on the search alone. No fix is left to try.

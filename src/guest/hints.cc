@@ -98,7 +98,7 @@ void ZeroPages(AddressRange pages) {  // NOLINT(misc-no-recursion): the depth is
   // Only private anonymous memory accepts MADV_FREE, and only shared memory MADV_REMOVE.
   if ((advise(MADV_FREE) && advise(MADV_DONTNEED)) || advise(MADV_REMOVE)) return;
   // EPERM comes from sealed shared memory, every part of which would fail alike.
-  if (errno == EPERM) return ZeroBytes(pages);
+  if (errno == EPERM) return ZeroSealedPages(pages);
   if (pages.size_bytes == kPageSize) return ZeroBytes(pages);
   // The range may span mappings of several kinds.
   const uint64_t half_bytes = RoundDown(pages.size_bytes / 2, kPageSize);

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -130,12 +131,29 @@ int WipeOnFork(AddressRange range) {
   return AdviseKernel(range, MADV_WIPEONFORK);
 }
 
+// Zeroing allocates the pages that are not resident, which could exhaust the memory of a process
+// with a sparse object. Returns false if those of `range` exceed its remaining allowance.
+bool ReserveAbsentPages(AddressRange range) {
+  static std::atomic<int64_t> remaining_count = (int64_t{64} << 20) / kPageSize;
+  unsigned char flags[256];
+  int64_t absent_count = 0;
+  for (uint64_t offset = 0; offset < range.size_bytes; offset += sizeof flags * kPageSize) {
+    const uint64_t size_bytes = std::min(sizeof flags * kPageSize, range.size_bytes - offset);
+    if (mincore(ToPointer(range.address + offset), size_bytes, flags) != 0) return false;
+    absent_count += std::count(flags, flags + size_bytes / kPageSize, 0);
+    if (absent_count > std::max<int64_t>(remaining_count, 0)) return false;
+  }
+  remaining_count -= absent_count;
+  return true;
+}
+
 // Like the kernel, handles the mappings in order, and reports a hole only at the end.
 int RemovePages(AddressRange range) {
   uint64_t unmapped_bytes = range.size_bytes;
   for (MappingPart part; FindMappingPart(range, /*reads_flags=*/false, part);) {
     if (AdviseKernel(part.range, MADV_REMOVE) != 0) {
-      if (errno != EPERM || !part.maps_inherited_object || (part.protection & PROT_WRITE) == 0) {
+      if (errno != EPERM || !part.maps_inherited_object || (part.protection & PROT_WRITE) == 0 ||
+          !ReserveAbsentPages(part.range)) {
         return -1;
       }
       guest::ZeroSealedPages(part.range);

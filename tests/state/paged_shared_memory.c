@@ -1,4 +1,6 @@
 /* Shared memory that is too large to be fetched before the clone starts is still shared memory. */
+#include <sys/syscall.h>
+
 #include "state.h"
 
 /* Far enough apart that a fault in one part prefetches nothing of the next. */
@@ -29,6 +31,7 @@ static void verify(void) {
   EXPECT(has_pattern(get_part(kProtected), kCheckedSize, 20));
   EXPECT(madvise(memory, (size_t)2 * kPartSize, MADV_DONTNEED) == 0);
   EXPECT(has_pattern(get_part(kWritten), kCheckedSize, 21) && is_intact(kDiscarded));
+  EXPECT(syscall(SYS_madvise, get_part(kRemoved), kPartSize, MADV_REMOVE) == -1 && errno == EPERM);
   char* removed_part = get_part(kRemoved) + kCheckedSize;
   EXPECT(removed_part[0] != 0 && madvise(removed_part, kPartSize - kCheckedSize, MADV_REMOVE) == 0);
   EXPECT(is_intact(kRemoved) && is_zero(removed_part, kPartSize - kCheckedSize));

@@ -5,6 +5,7 @@
 enum { kMappingCount = 2, kWrittenSize = 5 * kMebibyte };
 static const size_t kSizes[kMappingCount] = {(size_t)6 * kMebibyte, (size_t)20 * kMebibyte};
 static char* mappings[kMappingCount];
+static char* unforked_page;
 
 static void verify_discards(void) {
   for (int index = 0; index < kMappingCount; ++index) {
@@ -27,6 +28,8 @@ static void verify(bool is_clone) {
   (void)is_clone;
   EXPECT(run_in_child(verify_discards) == 0);
   verify_discards();
+  EXPECT(unforked_page[0] == 0 && madvise(unforked_page, kPageSize, MADV_DONTNEED) == 0);
+  EXPECT(has_pattern(unforked_page, kPageSize, 1));
 }
 
 int main(void) {
@@ -37,6 +40,8 @@ int main(void) {
     memset(mappings[index] + kPageSize, 0, kWrittenSize);
     mappings[index][kSizes[index] - 1] = 0;
   }
-  EXPECT(close(fd) == 0);
+  unforked_page = map_memory(kPageSize, MAP_PRIVATE, fd);
+  unforked_page[0] = 0;
+  EXPECT(madvise(unforked_page, kPageSize, MADV_DONTFORK) == 0 && close(fd) == 0);
   fork_and_verify(verify);
 }

@@ -270,6 +270,12 @@ absl::Status MappingCapture::CopyUnfrozenMemory(const MemoryFileTable& memory_fi
         mapping.IsWipedOnFork()) {
       continue;
     }
+    if (IsExcludedFromFork(mapping) && !mapping.is_shared) {
+      FF_ASSIGN_OR_RETURN(const PageMap page_map, PageMap::Open(pid_));
+      FF_ASSIGN_OR_RETURN(auto ranges,
+                          page_map.FindPopulatedRanges(mapping.range, PageFilter::kAnonymous));
+      mapping.anonymous_ranges.emplace(std::move(ranges));
+    }
     if (CanChangeUnnoticed(mapping) || IsExcludedFromFork(mapping)) {
       FF_RETURN_IF_ERROR(CopyMapping(mapping, unfetched_ranges, copier));
     }

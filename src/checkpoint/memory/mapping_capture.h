@@ -23,6 +23,8 @@ struct GuestMapping : ProcMapping {
   std::vector<AddressRange> copied_ranges;    // The rest of `copy` is untouched memory.
   bool is_writable_object = false;            // Shared memory that is writable or can be made so.
   bool is_paged_by_flockfork = false;         // Memory that the guest has inherited as a clone.
+  // Set for private MADV_DONTFORK memory, which the snapshot's page map lacks.
+  std::optional<RangeSet> anonymous_ranges;
 
   // Set if the mapping may be of another layer of an overlay than `file`, or if the size of `file`
   // is unknown: its accessible size.

@@ -39,8 +39,9 @@ absl::StatusOr<RangeSet> FindWrittenFileRanges(std::span<const GuestMapping> map
     const bool maps_file = mapping.HasFileContents();
     for (const AddressRange& part :
          maps_file ? std::vector{mapping.range} : inherited_ranges.FindOverlaps(mapping.range)) {
-      FF_ASSIGN_OR_RETURN(const auto ranges,
-                          page_map.FindPopulatedRanges(part, PageFilter::kAnonymous));
+      FF_ASSIGN_OR_RETURN(auto ranges, page_map.FindPopulatedRanges(part, PageFilter::kAnonymous));
+      if (mapping.anonymous_ranges.has_value())
+        ranges = mapping.anonymous_ranges->FindOverlaps(part);
       for (const AddressRange& range : ranges) {
         uint64_t address = range.address;
         for (; !maps_file && address < range.GetEnd() && compared_bytes < kMaxComparedBytes;

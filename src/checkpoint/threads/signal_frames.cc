@@ -4,7 +4,6 @@
 #include <ucontext.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 #include <vector>
 
@@ -22,20 +21,8 @@ constexpr uint64_t kSegmentsOffset = REG_CSGSFS * sizeof(uint64_t);
 // For each thread: its present stack, and those that its handlers have interrupted.
 constexpr size_t kMaxStackCount = 4;
 
-// Whether the signal mask permits that a handler is running outside an alternate stack.
-bool MayRunHandler(const proto::Descriptor& descriptor, const proto::Thread& thread) {
-  return thread.tid() != descriptor.calling_tid() &&
-         std::ranges::any_of(descriptor.signal_actions(), [&](const proto::SignalAction& action) {
-           const bool is_blocked = (thread.signal_mask() >> (action.signal_number() - 1) & 1) != 0;
-           return action.handler() > reinterpret_cast<uint64_t>(SIG_IGN) &&
-                  (is_blocked || (action.flags() & SA_NODEFER) != 0) &&
-                  ((action.flags() & SA_ONSTACK) == 0 || thread.signal_stack_bytes() == 0);
-         });
-}
-
 // Returns the addresses from the stack pointer `address` on that can hold signal frames.
-AddressRange FindStackRange(std::span<const GuestMapping> mappings,
-                            const proto::Descriptor& descriptor, const proto::Thread& thread,
+AddressRange FindStackRange(std::span<const GuestMapping> mappings, const proto::Thread& thread,
                             uint64_t thread_pointer, uint64_t address) {
   const GuestMapping* mapping = FindMapping(mappings, address);
   if (mapping == nullptr || mapping->is_shared || mapping->copy != nullptr) return {};
@@ -45,11 +32,8 @@ AddressRange FindStackRange(std::span<const GuestMapping> mappings,
     size_bytes = std::min(size_bytes, thread.signal_stack_bytes() - offset);
   } else if (thread_pointer - address < size_bytes) {
     size_bytes = thread_pointer - address;  // glibc keeps the thread's descriptor atop its stack.
-  } else if (size_bytes > kMaxOrdinaryStackBytes && !mapping->HasFlag("gd") &&
-             !MayRunHandler(descriptor, thread)) {
-    size_bytes = kChunkBytes;
   }
-  return {address, size_bytes};
+  return {address, size_bytes > kMaxOrdinaryStackBytes ? kChunkBytes : size_bytes};
 }
 
 // Appends the stack pointers that the frames in `stack` have saved, unless they lie in `stack`.
@@ -90,7 +74,7 @@ absl::Status MoveSignalFramesToPortableInstructions(std::span<const GuestMapping
     std::memcpy(&registers, thread.registers().data(), sizeof registers);
     std::vector<uint64_t> stack_pointers = {registers.rsp};
     for (size_t index = 0; index < std::min(stack_pointers.size(), kMaxStackCount); ++index) {
-      const AddressRange stack = FindStackRange(mappings, descriptor, thread, registers.fs_base,
+      const AddressRange stack = FindStackRange(mappings, thread, registers.fs_base,
                                                 RoundDown(stack_pointers[index], sizeof(uint64_t)));
       FF_RETURN_IF_ERROR(MoveFrames(stack, vdso->range.address, snapshot, stack_pointers));
     }
