@@ -1,6 +1,6 @@
 #include "map/sort/worker/send_scheduler.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "map/shim/shim_thread.h"
 
@@ -17,9 +17,9 @@ void SendScheduler::AddTransfer(uint32_t clone_id, bool is_urgent, Transfer tran
 }
 
 std::list<SendScheduler::Entry>::iterator SendScheduler::FindRunnableEntry() {
-  return std::ranges::find_if(entries_, [&busy_ids = busy_clone_ids_](const Entry& entry) {
-    return !busy_ids.contains(entry.clone_id);
-  });
+  auto entry = entries_.begin();
+  while (entry != entries_.end() && busy_clone_ids_.contains(entry->clone_id)) ++entry;
+  return entry;
 }
 
 void SendScheduler::StartSender() {
