@@ -31,3 +31,6 @@ Still partial, as after a signal: a `recvmsg` with a control buffer, whose size 
 **Vectors.** The trampoline now also continues `writev` and `sendmsg`, with one call for the rest of the current buffer and
 one for the later buffers. A copy of the vector could overflow a small stack. `sendfile` is not continued, because its
 ordinary result on a pipe is partial too, and a further call could block. The extended test failed on the old code.
+
+A reviewer's (a model's) `python_map_shortens_transfers_with_flags` showed that the list of accepted flags was too short, which for `MSG_EOR` was a regression.
+The test now has that flag and `MSG_CMSG_CLOEXEC`. `pwritev2` at the file's offset continues too.

@@ -32,11 +32,12 @@ static void* make_call(void* argument) {
   tids[call] = gettid();
   if (call == kWriteVector) EXPECT(writev(fd, output, 4) == kSize);
   if (call == kSendMessage)
-    EXPECT(sendmsg(fd, &(struct msghdr){.msg_iov = output, .msg_iovlen = 4}, 0) == kSize);
+    EXPECT(sendmsg(fd, &(struct msghdr){.msg_iov = output, .msg_iovlen = 4}, MSG_EOR) == kSize);
   if (call == kSendFile) EXPECT(sendfile(fd, file_fd, &(off_t){0}, kSize) == kSize);
   if (call == kReceive) EXPECT(recv(fd, text, 3, MSG_WAITALL) == 3 && strcmp(text, "abc") == 0);
   if (call == kReceiveMessage) {
-    EXPECT(recvmsg(fd, &(struct msghdr){.msg_iov = input, .msg_iovlen = 3}, MSG_WAITALL) == 3);
+    EXPECT(recvmsg(fd, &(struct msghdr){.msg_iov = input, .msg_iovlen = 3},
+                   MSG_WAITALL | MSG_CMSG_CLOEXEC) == 3);
     EXPECT(strcmp(text, "abc") == 0);
   }
   if (call == kResetReceive) {

@@ -50,7 +50,8 @@ std::optional<TransferFrame> DescribeCall(const Tracee& tracee, const user_regs_
                       .size_bytes = registers.rdx,
                       .flags = registers.r10,
                       .poll_entry = {.fd = static_cast<int>(registers.rdi)}};
-  if (frame.number == SYS_writev) {
+  if (frame.number == SYS_writev || (frame.number == SYS_pwritev2 && registers.r10 == UINT64_MAX &&
+                                     static_cast<int>(registers.r9) == 0)) {
     frame.number = SYS_write;
     frame.vector_address = registers.rsi;
     frame.vector_count = static_cast<uint32_t>(std::exchange(frame.size_bytes, 0));
@@ -64,10 +65,12 @@ std::optional<TransferFrame> DescribeCall(const Tracee& tracee, const user_regs_
     frame.vector_address = reinterpret_cast<uint64_t>(message.msg_iov);
     frame.vector_count = message.msg_iovlen;
   }
-  const int flags = static_cast<int>(frame.flags) & ~MSG_NOSIGNAL;
-  const bool waits_for_all = frame.number == SYS_write || frame.number == SYS_sendfile ||
-                             (frame.number == SYS_sendto && (flags & ~MSG_MORE) == 0) ||
-                             (frame.number == SYS_recvfrom && flags == MSG_WAITALL);
+  const int flags = static_cast<int>(frame.flags) & ~(MSG_NOSIGNAL | MSG_CMSG_CLOEXEC);
+  const bool waits_for_all =
+      frame.number == SYS_write || frame.number == SYS_sendfile ||
+      (frame.number == SYS_sendto &&
+       (flags & (MSG_DONTWAIT | MSG_FASTOPEN | MSG_OOB | MSG_ZEROCOPY)) == 0) ||
+      (frame.number == SYS_recvfrom && flags == MSG_WAITALL);
   return waits_for_all ? std::optional(frame) : std::nullopt;
 }
 
