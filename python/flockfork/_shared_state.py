@@ -123,7 +123,10 @@ class SharedState:
         if self._error is not None:
             return
         remaining_bytes = _MAX_COPIED_BYTES
-        for size, fd in sorted((os.fstat(fd).st_size, fd) for fd in self._fds):
+        # A mapping would still show the original, which only its descriptor may be able to check.
+        mapped_inodes = {mapping.inode for mapping in self._mappings}
+        fds = [fd for fd in self._fds if os.fstat(fd).st_ino not in mapped_inodes]
+        for size, fd in sorted((os.fstat(fd).st_size, fd) for fd in fds):
             if size > remaining_bytes or not fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_RDWR:
                 continue
             remaining_bytes -= size

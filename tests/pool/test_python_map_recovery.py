@@ -71,7 +71,10 @@ def test_remaining_items_see_the_state_of_the_call(run_script):
     "change = lambda: path.write_text('x')",
     "file = open('input', 'w+b', buffering=0); file.truncate(65 << 20); "
     "read = lambda: file.read(1); change = lambda: file.write(b'x')",
-], ids=["shared_memory", "file", "large_writable_file"])
+    "import tempfile; file = tempfile.TemporaryFile(buffering=0); file.truncate(1); "
+    "memory = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY); "
+    "read = lambda: memory[0]; change = lambda: file.write(b'x')",
+], ids=["shared_memory", "file", "large_writable_file", "private_mapping"])
 def test_changed_shared_state_fails_the_job(run_script, setup):
     run_script(f"""
         import mmap
