@@ -21,3 +21,6 @@ limit of 20 s does not allow for.
 
 **Tests.** `test_host_leaves_the_pool_while_its_disk_stalls`, which also drains the host, and `test_slow_disk_keeps_its_clone`. The old code
 lacks their setting; the script failed there.
+
+A reviewer (a model) showed with `stalled_file_system_keeps_its_host_ready.sh` that a file system that also blocks `stat` stopped the monitor before its probe.
+That lookup now has the same timeout (`test_host_leaves_the_pool_if_its_file_system_blocks_lookups`).

@@ -1,5 +1,6 @@
 #include "results/data_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
@@ -160,7 +161,9 @@ absl::Status DataDirectory::InitializeDirectory() {
   return absl::OkStatus();
 }
 
-bool DataDirectory::IsReplaced() const {
+bool DataDirectory::IsReplaced(Duration timeout) {
+  probe_deadline_ = Clock::now() + timeout;
+  const absl::Cleanup end_probe = [this] { probe_deadline_ = TimePoint::max(); };
   struct stat current {};
   if (stat((path_ / kLockFileName).c_str(), &current) != 0) {
     return errno == ENOENT && access(path_.c_str(), W_OK) == 0;

@@ -46,14 +46,14 @@ class DataDirectory {
   absl::Status RaiseFormatVersion() const;
   // Returns false if the disk has failed, or the directory has been deleted.
   bool IsAccessible() const;
-  // Returns true while a call of ProbeDisk has lasted longer than its timeout.
+  // Returns true while a call of ProbeDisk or IsReplaced has lasted longer than its timeout.
   bool IsStalled() const { return Clock::now() > probe_deadline_.load(); }
 
   // Only one thread may call these three.
   // Writes one byte through to the disk, and ignores errors.
   void ProbeDisk(Duration timeout);
   // Returns true if the path names a directory other than the one that is locked.
-  bool IsReplaced() const;
+  bool IsReplaced(Duration timeout);
   // Locks the directory at the path and prepares it as Open does.
   absl::Status InitializeDirectory();
 

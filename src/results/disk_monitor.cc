@@ -21,7 +21,7 @@ void MonitorDisk(const std::stop_token& stop_token, DataDirectory& directory,
   absl::Status previous_status;
   while (SleepUnlessStopped(kCheckInterval, stop_token)) {
     // Two checks in a row leave time for a deletion or a change of mounts to finish.
-    const bool is_replaced = directory.IsReplaced();
+    const bool is_replaced = directory.IsReplaced(stall_timeout);
     if (std::exchange(was_replaced, is_replaced) && is_replaced) {
       const absl::Status status = directory.InitializeDirectory();
       if (status.ok() || status != previous_status) {

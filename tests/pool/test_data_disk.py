@@ -39,6 +39,16 @@ def test_host_leaves_the_pool_while_its_disk_stalls(create_pool, tmp_path):
     assert (tmp_path / "1").read_text() == "result"
 
 
+def test_host_leaves_the_pool_if_its_file_system_blocks_lookups(create_pool):
+    pool = create_pool(2, disk_mib=512, settings={"disk_timeout_seconds": 2})
+    command = ["strace", "--follow-forks", "--output=/dev/null", "--trace=%%stat"]
+    command += ["--inject=%%stat:delay_enter=1000s", f"--attach={pool.get_daemon_pid('host1')}"]
+    command += [f"--trace-path={pool.get_data_directory('host1') / 'lock'}"]
+    pool.start_command("local", "exec", "host1", "--", *command)
+    wait_until(lambda: "disk_timeout_seconds" in pool.read_daemon_log("host1"))
+    wait_until(lambda: get_host_state(pool, "host1") == "down")
+
+
 def test_slow_disk_keeps_its_clone(create_pool):
     pool = create_pool(2, disk_mib=512, settings={"disk_timeout_seconds": 5})
     fork = ScriptedFork(pool, 1, max_attempts=1)
