@@ -12,19 +12,20 @@ call of Python's `map`. That silent loss in the parent is worse, so the change w
 would refuse every parent with a reader thread.
 
 **Fix.** Stopped writes and sends now continue (`fork_shortens_blocked_receive.md`), so
-`python_map_shortens_write_of_other_thread.sh` passes with the wider stop. The daemon always traces the calling thread of
-a threaded parent, and decides when that enters `fork(2)`, after the prepare handlers
-(`calling_thread_fork_misses_newly_opened_file.sh`). Python's `map` detaches pipes, so there only a readable file or shared
-memory stops the threads. A file that is opened in the microseconds after that decision belongs to a thread that the
-clone lacks.
+`python_map_shortens_write_of_other_thread.sh` passes with the wider stop. Without `FF_FORK_DETACH_DESCRIPTORS`, the
+threads are now always stopped.
 
 The first version made the fork time out beside a thread in a long uninterruptible sleep. Such a thread cannot return to
 user mode without stopping, so the daemon waits only 0.5 s for it (`tests/state/uninterruptible_thread.c`).
 
 **Cost.** More parents are paused for the capture, with [its effects](../../docs/process-state.md#effects-on-the-parent).
-Under a tracer, a parent whose file offset changes during the capture is refused, as in
-`traced_parent_with_reading_thread_is_refused.sh`. Its clone would have had the wrong offset.
+Under a tracer, a parent whose file offset changes during the capture is refused.
 
 **Test.** `tests/state/calling_thread_offset.c`. It failed on the old code.
 
-Fixed; no fix is left to try.
+**Attempt for Python's `map`**, which has that flag. One version traced every threaded parent, and stopped it at `fork(2)` if
+it had a readable file. That fixed `calling_thread_fork_misses_newly_opened_file.sh`. It was undone, because tracing shortens
+writes (`child_exit_during_python_map_shortens_write.md`), and because of `traced_parent_with_reading_thread_is_refused.sh`
+and `python_map_shortens_transfers_with_flags.sh`. The script is an expected failure with that flag.
+
+One fix is left to try: without a stop, detach each file whose offset has changed since the request.

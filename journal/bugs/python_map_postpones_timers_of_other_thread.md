@@ -4,7 +4,8 @@ Found by a tester (a model), area `review_paging`: `python_map_postpones_timers_
 
 **Symptom.** With an open input file, the timer never fired while the loop ran.
 
-**Cause.** The fix of `calling_thread_fork_mixes_descriptor_instants.md` pauses such a parent, and each pause restarted
+**Cause.** An attempt of `calling_thread_fork_mixes_descriptor_instants.md` paused such a parent, like one with shared
+memory. Each pause restarted
 `epoll_wait` with its whole timeout. The kernel does not report the remaining time.
 
 **Fix.** With the flags of Python's `map`, a timed epoll wait fails with `EINTR`, as after `SIGSTOP`. Python and event

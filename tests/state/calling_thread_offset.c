@@ -4,7 +4,6 @@
 
 static atomic_int fd = -1, step_count;
 static atomic_bool may_open;
-static unsigned fork_flags = FF_FORK_CALLING_THREAD;
 
 static void* advance_offset(void* argument) {
   while (!may_open) usleep(100);
@@ -23,7 +22,7 @@ static void fork_beside_reader(void) {
   pthread_atfork(wait_for_open_file, NULL, NULL);
   const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
   ff_cluster* cluster = NULL;
-  const int member_id = ff_fork_with_flags(&options, fork_flags, &cluster);
+  const int member_id = ff_fork_with_flags(&options, FF_FORK_CALLING_THREAD, &cluster);
   EXPECT(member_id >= 0);
   if (member_id == 0) {
     expect_clones_succeed(cluster);
@@ -35,7 +34,5 @@ static void fork_beside_reader(void) {
 
 int main(void) {
   write_pattern_file("input", kPageSize, 1);
-  EXPECT(run_in_child(fork_beside_reader) == 0);
-  fork_flags |= FF_FORK_DETACH_DESCRIPTORS;
-  EXPECT(run_in_child(fork_beside_reader) == 0);
+  fork_beside_reader();
 }

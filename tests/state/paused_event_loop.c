@@ -14,7 +14,7 @@ static void* wait_for_event(void* argument) {
 }
 
 int main(void) {
-  EXPECT(open("input", O_RDONLY | O_CREAT, 0644) >= 0);
+  map_memory(kPageSize, MAP_SHARED, -1); /* Causes the pause. */
   const pthread_t thread = start_thread(wait_for_event, NULL);
   wait_until_thread_sleeps(&waiter_tid);
   const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};

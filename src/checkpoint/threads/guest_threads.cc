@@ -132,8 +132,7 @@ absl::Status GuestThreads::TraceCallerSyscalls() {
   return caller_.ContinueToSyscall();
 }
 
-absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled,
-                                                  absl::FunctionRef<bool()> needs_stop) {
+absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled) {
   constexpr Duration kCancellationCheckInterval = 20ms;
   skips_uninterruptible_threads_ = true;
   while (!is_cancelled()) {
@@ -144,7 +143,7 @@ absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_c
     FF_ASSIGN_OR_RETURN(const user_regs_struct registers, caller_.GetRegisters());
     if (registers.orig_rax == SYS_fork ||
         (registers.orig_rax == SYS_clone && (registers.rdi & CLONE_VM) == 0)) {
-      if (needs_stop()) FF_RETURN_IF_ERROR(StopOtherThreads());
+      FF_RETURN_IF_ERROR(StopOtherThreads());
       return caller_.Detach();
     }
     FF_RETURN_IF_ERROR(caller_.ContinueToSyscall());

@@ -30,10 +30,9 @@ class GuestThreads {
   pid_t GetCallerTid() const { return caller_.GetTid(); }
 
   // For ParentPause, instead of the functions below. The second waits until the calling thread
-  // enters fork(2), stops all other threads if it `needs_stop`, and detaches the calling thread.
+  // enters fork(2), stops all other threads, and detaches the calling thread.
   absl::Status TraceCallerSyscalls();
-  absl::Status StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled,
-                                      absl::FunctionRef<bool()> needs_stop);
+  absl::Status StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled);
   // See StoppedThread::InterruptTimedEpollWait.
   void InterruptTimedEpollWaits();
 

@@ -20,7 +20,6 @@ namespace {
 // What a thread can change through the descriptors that a fork(2) child shares.
 struct DescriptorState {
   bool has_memory_object = false;
-  bool has_readable_file = false;
   size_t channel_count = 0;  // Pipes, sockets and eventfds, with the fork's own connection.
   std::set<std::tuple<int, std::string, uint64_t>> nonzero_offsets;  // With number and path.
 };
@@ -40,7 +39,6 @@ DescriptorState ReadDescriptorState(pid_t pid) {
     if (is_output || !path.starts_with('/') || path.starts_with("/dev/")) continue;
     const std::string info = ReadProcFile(pid, absl::StrCat("fdinfo/", fd)).value_or("");
     if ((ParseNumber(FindField(info, "flags"), 8) & O_ACCMODE) == O_WRONLY) continue;
-    state.has_readable_file = true;
     if (const uint64_t offset = ParseNumber(FindField(info, "pos")); offset != 0) {
       state.nonzero_offsets.emplace(fd, path, offset);
     }
@@ -55,6 +53,11 @@ bool HasWritableSharedMapping(pid_t pid, bool ignores_semaphores) {
     return mapping.is_shared && (mapping.protection & PROT_WRITE) != 0 &&
            !mapping.name.starts_with("anon_inode:");
   });
+}
+
+bool NeedsStop(pid_t pid, bool detaches_descriptors) {
+  return !detaches_descriptors || ReadDescriptorState(pid).has_memory_object ||
+         HasWritableSharedMapping(pid, /*ignores_semaphores=*/true);
 }
 
 // The voluntary and involuntary context switch counts, by thread ID.
@@ -87,6 +90,8 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t
                          bool detaches_descriptors, TimePoint deadline)
     : query_address_(query_address), detaches_descriptors_(detaches_descriptors) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
+  // The kernel queues ignored signals for a traced thread, and they can interrupt other threads.
+  if (!NeedsStop(parent.pid, detaches_descriptors)) return;
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
     RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });
@@ -98,11 +103,9 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t
 absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_tid,
                                       TimePoint deadline) {
   const DescriptorState initial_state = ReadDescriptorState(parent.pid);
-  const auto has_shared_memory = [&](const DescriptorState& state) {
-    return state.has_memory_object || HasWritableSharedMapping(parent.pid, detaches_descriptors_);
-  };
   // Without a stop, a capture is valid if only offsets could have changed, and none has.
-  const bool has_only_offsets = !has_shared_memory(initial_state) &&
+  const bool has_only_offsets = !initial_state.has_memory_object &&
+                                !HasWritableSharedMapping(parent.pid, detaches_descriptors_) &&
                                 (detaches_descriptors_ || initial_state.channel_count <= 1);
   const auto is_state_unchanged = [&] {
     return has_only_offsets &&
@@ -126,12 +129,7 @@ absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_
   // A stopped daemon sends no notification.
   const TimePoint resume_time = deadline + kCaptureStepGrace;
   absl::Status status = (*threads)->StopOtherThreadsAtFork(
-      [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; },
-      [&] {
-        if (!detaches_descriptors_) return true;
-        const DescriptorState state = ReadDescriptorState(parent.pid);
-        return state.has_readable_file || has_shared_memory(state);
-      });
+      [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; });
   // Event loops, such as those of Python, then compute the remaining time themselves.
   if (detaches_descriptors_) (*threads)->InterruptTimedEpollWaits();
   if (!status.ok() && may_resume_.HasBeenNotified() && is_state_unchanged()) {

@@ -15,8 +15,8 @@ namespace flockfork {
 class ParentPause {
  public:
   // Returns once thread `calling_tid`, an ID in the parent's PID namespace, may call fork(2).
-  // `query_address` is the parent's Trampolines::query_address. With `detaches_descriptors`, only a
-  // readable file or shared memory other than named semaphores causes the stop.
+  // `query_address` is the parent's Trampolines::query_address. With `detaches_descriptors`, only
+  // an unlinked file or shared memory other than named semaphores causes the stop.
   ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t query_address,
               bool detaches_descriptors, TimePoint deadline);
   ParentPause(const ParentPause&) = delete;
