@@ -30,4 +30,7 @@ becomes final. The job can still succeed: `daemon_restart_during_wrapper_is_list
 within the first 5 s. A rename on the submitting host and a write in etcd cannot be one step, and a job must complete without
 etcd, so some fault always separates them. Success is now never claimed falsely.
 
+A tester (a model) found that `drain` did not wait for such a job: `drain_returns_before_outcome_of_wrapper`. It now does, which
+`test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart` checks.
+
 No fix is left to try.

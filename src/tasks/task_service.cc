@@ -262,19 +262,22 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue
 
 size_t TaskService::CountUsedQueues() {
   std::vector<std::set<std::string>> fork_id_sets;
+  size_t deferred_count = 0;
   {
     const absl::MutexLock lock(&mutex_);
     for (const auto& [queue_id, entry] : standalone_queues_) {
       if (!entry.queue->IsComplete()) fork_id_sets.push_back(entry.queue->GetForkIds());
+      if (entry.queue->GetOutcome() == proto::ForkRecord::AWAITING_OWNER) ++deferred_count;
     }
   }
   const auto may_run_clones = [this, deadline = Clock::now() + 500ms](const std::string& fork_id) {
     const auto state = context_.forks.ReadFork(fork_id, deadline);
     return state.ok() ? MayRunClones(*state) : !absl::IsNotFound(state.status());
   };
-  return std::ranges::count_if(fork_id_sets, [&](const std::set<std::string>& fork_ids) {
-    return std::ranges::any_of(fork_ids, may_run_clones);
-  });
+  return deferred_count +
+         std::ranges::count_if(fork_id_sets, [&](const std::set<std::string>& fork_ids) {
+           return std::ranges::any_of(fork_ids, may_run_clones);
+         });
 }
 
 proto::TaskDemand TaskService::ReadDemand(const proto::ReadTaskDemandRequest& request) {

@@ -94,6 +94,10 @@ def test_fork_runs_until_a_slow_wrapper_ends(shared_pool, tmp_path, ending):
 def test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart(create_pool, tmp_path):
     pool = create_pool(3)
     process, fork_id = start_job_until_clones_have_ended(pool, tmp_path)
+    drain = pool.start_command("drain", "host0")
+    with pytest.raises(subprocess.TimeoutExpired):
+        drain.wait(timeout=4)
+    drain.kill()
     pool.inject_fault("host0", "kill-daemon")
     pool.inject_fault("host0", "restart")
     (tmp_path / "status").write_text("0\n")

@@ -108,7 +108,10 @@ absl::StatusOr<proto::ParentRecord> ParentDirectory::FindParent(uid_t owner_uid,
     if (parent.ok()) return parent->record();
     if (absl::IsNotFound(parent.status())) break;
     if (Clock::now() >= deadline) {
-      return absl::UnavailableError(
+      // Its name is free once its host has no lease, and jobs stop waiting for it.
+      return absl::Status(
+          MayHoldLease(entry.record.host()) ? absl::StatusCode::kUnavailable
+                                            : absl::StatusCode::kNotFound,
           absl::StrFormat("cannot reach %s (%s); run `flockfork serve` on another host",
                           DescribeRecord(entry.record), parent.status().message()));
     }
