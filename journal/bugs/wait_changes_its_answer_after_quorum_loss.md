@@ -28,3 +28,7 @@ output is received stays failed, although its owner gets every output. That is t
 A tester (a model) of area `records` showed the same with `wait_succeeds_before_cancellation_is_recorded` and
 `killed_fork_becomes_succeeded`.
 So did `wait_fails_for_completed_job_after_quorum_loss` and `etcd_outage_loses_outcome_of_second_fork`.
+
+**Review.** `partition_after_last_task_fails_successful_job` (a model, area `review_daemon`) reaches the known issue with one fault: a submitting host that is
+cut off for over 20 s after the last task loses its clones, and its successful job stays failed. The old code reported failed and later succeeded. The fix
+stays, because a caller can have acted on the first answer. Keeping such a fork undecided until its queue's host returns would give both, and was not built.
