@@ -33,4 +33,8 @@ etcd, so some fault always separates them. Success is now never claimed falsely.
 A tester (a model) found that `drain` did not wait for such a job: `drain_returns_before_outcome_of_wrapper`. It now does, which
 `test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart` checks.
 
-No fix is left to try.
+The same tester's `resident_job_stays_running_after_daemon_restart`: the janitor watches the parent's host, which is not the queue's for a
+resident parent. Such a job has no wrapper to wait for, so it confirms its outputs after 5 s, as before. A failure of its last
+write after that time is still listed as a success. Test: `test_fork_of_a_resident_parent_does_not_await_its_job`.
+
+One fix is left to try, for that last case: record the queue's host with the fork.

@@ -49,12 +49,15 @@ def test_shim_needs_only_glibc_and_the_guest_library():
     assert set(re.findall(r"\t(lib.*?)\.so", listing)) <= {"libc", "libm", "libflockfork"}
 
 
-def test_thread_can_be_cancelled_inside_the_shim(shared_pool, tmp_path):
+def test_shim_keeps_the_cancellation_points(shared_pool, tmp_path):
     source = """#include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <sys/stat.h>
+int lookup_result;
 void* open_file(void* path) {
   pthread_cancel(pthread_self());
+  lookup_result = lstat("missing", &(struct stat){0});
   open(path, O_RDONLY);
   return NULL;
 }
@@ -65,7 +68,7 @@ int main(int argc, char** argv) {
   void* result = NULL;
   pthread_create(&thread, NULL, open_file, argv[0]);
   pthread_join(thread, &result);
-  return result != PTHREAD_CANCELED;
+  return result != PTHREAD_CANCELED || lookup_result != -1;
 }"""
     compile_source(tmp_path, source, "-o", "program")
     job = MapJob(tmp_path, ["./program", "{}"], READS)

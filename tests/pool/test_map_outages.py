@@ -93,3 +93,23 @@ def test_files_of_a_lost_container_are_compared(shared_pool, tmp_path, clone_tex
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == expected_status, stderr
     assert ("differs between" in stderr) == (expected_status == 1)
+
+
+def test_fork_of_a_resident_parent_does_not_await_its_job(shared_pool, tmp_path):
+    """Nothing would end that wait after the loss of the submitting host."""
+    parent = shared_pool.start_command("serve", tmp_path.name, "--", "cat", "{}", cwd=tmp_path)
+    try:
+        assert parent.stdout.readline() == "ready\n"
+        os.mkfifo(tmp_path / "report.json")
+        earlier_fork_ids = {row["fork_id"] for row in shared_pool.read_json("forks")}
+        arguments = MapJob(tmp_path, [], READS, 1).format_arguments(f"--parent={tmp_path.name}")
+        process = shared_pool.start_command(*arguments, cwd=tmp_path)
+
+        def has_fork_succeeded():
+            rows = [row for row in shared_pool.read_json("forks") if row["state"] == "succeeded"]
+            return {row["fork_id"] for row in rows} - earlier_fork_ids
+
+        wait_until(has_fork_succeeded, timeout_seconds=120)
+        assert (tmp_path / "report.json").read_text() and process.wait(timeout=120) == 0
+    finally:
+        parent.kill()

@@ -184,10 +184,12 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
         program.is_in_container() || std::ranges::count(effects.removals, "", &Removal::path) > 0;
     const TimePoint deadline = Clock::now() + (waits_for_snapshot ? 0s : kConfirmationTimeout);
     state_.UpdateValue([](JobProgress& progress) { progress.is_confirmation_pending = true; });
-    StartThread([deadline](MapJob& job) -> absl::Status {
+    StartThread([deadline, is_resident = program.is_resident()](MapJob& job) -> absl::Status {
       FF_ASSIGN_OR_RETURN(const bool is_committed,
                           job.state_.WaitUntil(&JobProgress::is_committed, deadline));
-      if (!is_committed) job.queue_.DeferOutcome();
+      // The janitor expects a deferred outcome from the parent's host.
+      if (!is_committed && is_resident) job.queue_.ConfirmOutputs();
+      if (!is_committed && !is_resident) job.queue_.DeferOutcome();
       FF_RETURN_IF_ERROR(job.state_.WaitUntil(&JobProgress::is_committed).status());
       absl::Status status = job.ConfirmOutputs();
       job.state_.UpdateValue(

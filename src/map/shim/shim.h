@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -107,8 +109,11 @@ void CallShim(Function function) {
   if (is_inside_shim) return;
   const int saved_errno = errno;
   is_inside_shim = true;
+  int cancel_state = 0;  // A function such as lstat must not become a cancellation point.
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
   if (Shim* shim = Shim::GetInstance()) function(*shim);
   is_inside_shim = false;
+  pthread_setcancelstate(cancel_state, nullptr);
   errno = saved_errno;
 }
 
