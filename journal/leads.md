@@ -1,0 +1,96 @@
+# The outcome of each lead, and of each reported bug without a script
+
+Testers (models) reported these for 0.4.0. A linked file has the attempts, and says what remains.
+
+## Leads and single observations
+
+| Area | Lead | Outcome |
+|---|---|---|
+| `access` | Failed forks with long host lists fill etcd | Fixed: [failed_forks_with_long_host_list_fill_etcd](bugs/failed_forks_with_long_host_list_fill_etcd.md) |
+| | Many open files exhaust the daemon's descriptors, with `EBADF` | Not reproduced with 18 limits: `EAGAIN` names the cause, and the daemon survives |
+| | A covered working directory | Fixed: [covered_working_directory](bugs/covered_working_directory.md) |
+| `clients` | Under Jupyter, `input()` hangs and `sys.stdout.name` raises | Fixed: [python_map_input_hangs_in_notebook](bugs/python_map_input_hangs_in_notebook.md), [python_map_stdout_has_no_name](bugs/python_map_stdout_has_no_name.md) |
+| | A subprocess's output is not in the notebook | By reading, it is in the logs, as documented |
+| | `min_clone_count=0` fails while a host is down | Documented: 0 means all |
+| | Unknown flags of a queue; `-ENOENT` for a non-member | The flags are refused. The header had the right error, and api.md is corrected |
+| | `map` hangs beside a thread in OpenBLAS | So does `os.fork` |
+| `cluster` | An evaluator's claim with an unknown outcome | By reading, it claims again |
+| | An elastic join returns early | Fixed: [elastic_join_returns_while_added_clone_runs](bugs/elastic_join_returns_while_added_clone_runs.md) |
+| | The audit deletes a replica that has moved back | Fixed: [audit_deletes_replica_that_drain_just_moved](bugs/audit_deletes_replica_that_drain_just_moved.md) |
+| | A replica is wiped during a commit | Fixed: [commit_names_replica_wiped_during_quorum_loss](bugs/commit_names_replica_wiped_during_quorum_loss.md) |
+| | A late write recreates a fork | Fixed: [late_write_recreates_removed_fork](bugs/late_write_recreates_removed_fork.md) |
+| | Cancelled claims and barriers | Fixed: [cancelled_receive_consumes_next_message](bugs/cancelled_receive_consumes_next_message.md) |
+| `map_data` | "The fork was killed" after a partition | Fixed: [daemon_outage_below_15_seconds_fails_job](bugs/daemon_outage_below_15_seconds_fails_job.md) |
+| | `std::bad_alloc` | Fixed: [map_aborts_at_failed_allocation](bugs/map_aborts_at_failed_allocation.md) |
+| | Without a quorum, an exit after `SIGTERM` takes 15 s | Not reproduced: 3.1 s in one run |
+| | `--sort` with 200 clones | Fixed, and measured up to 32 clones: [sort_threads_grow_with_clone_count](bugs/sort_threads_grow_with_clone_count.md) |
+| | A transfer is accepted by its last chunk | Fixed: [sort_transfer_accepts_missing_chunk](bugs/sort_transfer_accepts_missing_chunk.md) |
+| | The merge checks the free space once | By reading, each chunk now does |
+| | FASTA that is cut at a frame; a partition during `--sort` | [fasta_cut_at_frame_boundary_succeeds](bugs/fasta_cut_at_frame_boundary_succeeds.md), [sort_stalls_with_partition_between_clone_hosts](bugs/sort_stalls_with_partition_between_clone_hosts.md) |
+| | Fault tests without `FLOCKFORK_POOL` | [Done](strict-checker.md) |
+| `map_programs` | The status of `grep` | Fixed: [wrapper_sees_status_0_from_grep](bugs/wrapper_sees_status_0_from_grep.md) |
+| | `truncate` and `symlink` in a task | Fixed: [task_truncates_host_file](bugs/task_truncates_host_file.md), [task_symlink_is_not_collected](bugs/task_symlink_is_not_collected.md) |
+| | Descriptor 63, `2>log` and closed standard streams | Fixed: [wrapper_with_merged_stderr_hangs](bugs/wrapper_with_merged_stderr_hangs.md) |
+| | `--readFilesCommand 'gunzip -c'` | Fixed: `test_aligner_accepts_its_command_for_gzip_files` |
+| | A renamed host file stays visible | Fixed: [earlier_output_stays_after_task_renames_it](bugs/earlier_output_stays_after_task_renames_it.md) |
+| | `O_RDONLY` with `O_CREAT` is not collected | Reproduced, and kept: the file is empty, and `flock(1)` needs it |
+| `memory` | `SIGBUS` with `MAP_HUGETLB` and no free huge page | Not tried: it needs a pool of huge pages |
+| | A memfd belongs to root | Fixed: [inherited_memfd_belongs_to_root](bugs/inherited_memfd_belongs_to_root.md) |
+| | An open deleted directory | Refused: [deleted_directory_fails_fork](bugs/deleted_directory_fails_fork.md) |
+| | `MSG_WAITALL` returns a partial count | Fixed in part: [fork_shortens_blocked_receive](bugs/fork_shortens_blocked_receive.md) |
+| | `munmap` or a discard overtakes the fork event | Fixed: [child_reads_zeros_after_overtaking_discard](bugs/child_reads_zeros_after_overtaking_discard.md) |
+| | A snapshot removes `PROT_EXEC` | Fixed: [snapshot_populate_removes_execute_permission](bugs/snapshot_populate_removes_execute_permission.md) |
+| | A guard page or a renamed file stops the standby | Fixed: [guard_region_is_a_lost_page](bugs/guard_region_is_a_lost_page.md). After a rename, or the removal of both hard links, clones fetched all pages; a standby was not tried |
+| | Packet mode and `O_ASYNC` | Fixed: [pipe_modes_are_lost](bugs/pipe_modes_are_lost.md) |
+| `operations` | `drain` misses a submitting host, and commits choose drained hosts | Fixed: [drain_returns_while_host_submits_a_job](bugs/drain_returns_while_host_submits_a_job.md), [drained_hosts_get_both_replicas](bugs/drained_hosts_get_both_replicas.md) |
+| | A restore in place | Fixed: [store_init_refuses_restore_in_place](bugs/store_init_refuses_restore_in_place.md) |
+| | Two daemons with one name | Fixed: [duplicate_host_name_leaves_one_replica](bugs/duplicate_host_name_leaves_one_replica.md) |
+| | A daemon misses a rollback | Fixed: [isolated_daemon_misses_restore](bugs/isolated_daemon_misses_restore.md) |
+| | A readdressed member | Fixed: [readdressed_member_never_rejoins](bugs/readdressed_member_never_rejoins.md) |
+| | `prerm` under a real systemd | Not tried |
+| `followup_core` | The limits of a transaction; "space exceeded"; a fork at the quota | No defect by reading |
+| `followup_map` | An input that changes through a mapping | Reproduced, with status 0, for a page that was dirty before the job. Not fixed: map.md requires a file that does not change |
+| | A read error in a mailbox's overflow file | Not tried. A missing chunk is now detected |
+
+## Entries without a script
+
+| Source | Entry | Outcome |
+|---|---|---|
+| Documents | L7, a task's output at a temporary path | [task_output_in_temporary_path_is_lost](bugs/task_output_in_temporary_path_is_lost.md), [container_tmpfs_files_vanish_silently](bugs/container_tmpfs_files_vanish_silently.md) |
+| | W2, zeros before Linux 6.10 | [unmapped_reference_ring_gives_zeros](bugs/unmapped_reference_ring_gives_zeros.md) |
+| | W5, a truncated bgzip file | [truncated_bgzip_long_read_fasta_succeeds](bugs/truncated_bgzip_long_read_fasta_succeeds.md) |
+| | W11, W16 and C3, locks and executors in Python's `map` | [python_map_uses_private_locks_and_absent_workers](bugs/python_map_uses_private_locks_and_absent_workers.md), [python_map_copies_lock_of_bound_acquire](bugs/python_map_copies_lock_of_bound_acquire.md), [python_map_waits_for_lock_of_other_thread](bugs/python_map_waits_for_lock_of_other_thread.md) |
+| | W13, a killed clone succeeds | [killed_redundant_clone_counts_as_succeeded](bugs/killed_redundant_clone_counts_as_succeeded.md) |
+| | W18, the parent's exit status | [parent_exit_status_is_unknown](bugs/parent_exit_status_is_unknown.md) |
+| | C2, a stopped daemon | [stopped_daemon_keeps_parent_paused](bugs/stopped_daemon_keeps_parent_paused.md) |
+| | C4, no queue timeout by default | Kept: hosts that are down are promised only to delay a job |
+| | C5, an owner that only submits | [queue_blocks_owner_that_only_submits](bugs/queue_blocks_owner_that_only_submits.md) |
+| | C8, the largest clone fails at a host's limit | Kept: [C-9](contradictions/C-9.md) |
+| | C9, a background process keeps standard output open | Kept: a pipe waits too, and an earlier end would lose its output |
+| | C11, threads for unresponsive file servers | [mount_restore_threads_are_unlimited](bugs/mount_restore_threads_are_unlimited.md) |
+| | C13, dropped IP fragments | [dropped_ip_fragments_stall_pages](bugs/dropped_ip_fragments_stall_pages.md) |
+| | S3, a container with both sockets | [container_reads_other_forks_of_its_user](bugs/container_reads_other_forks_of_its_user.md) |
+| | S8, the leader thread | [leader_thread_keeps_capabilities](bugs/leader_thread_keeps_capabilities.md) |
+| | S9, `/proc/1/net` and the datagram's header | [init_process_shows_host_network](bugs/init_process_shows_host_network.md), [hop_header_is_not_authenticated](bugs/hop_header_is_not_authenticated.md) |
+| | P3 and P4, faults that fail a job | [repeated_faults_fail_job](bugs/repeated_faults_fail_job.md) |
+| | P5, the end of the parent's cgroup | [sandbox_exit_kills_page_source](bugs/sandbox_exit_kills_page_source.md) |
+| | P6, the cuts with read groups | [P6](contradictions/P6.md) |
+| | P7, leftovers | [killed_map_leaves_hidden_file](bugs/killed_map_leaves_hidden_file.md) |
+| Journal | W7, page moves | [concurrent_migrations_hide_a_changed_page](bugs/concurrent_migrations_hide_a_changed_page.md) |
+| | W8, the vDSO | [signal_frame_resumes_inside_patched_instruction](bugs/signal_frame_resumes_inside_patched_instruction.md) |
+| | C3 and C10, and the documents' C6: valid memory calls | [child_reads_zeros_after_concurrent_mremap](bugs/child_reads_zeros_after_concurrent_mremap.md), [grown_file_mapping_fails_clone](bugs/grown_file_mapping_fails_clone.md) |
+| | C4, C5 and O4, overload | [fault_replies_overflow_saturated_link](bugs/fault_replies_overflow_saturated_link.md) |
+| | C6, slow faults | [slow_faults_after_standby_change](bugs/slow_faults_after_standby_change.md) |
+| | C7, `changing_threads` | [changing_threads_stalls_under_emulator](bugs/changing_threads_stalls_under_emulator.md) |
+| | C9, the worker's start | [worker_deadlocks_in_allocator](bugs/worker_deadlocks_in_allocator.md) |
+| | C11, the deadline test | [deadline_test_failed_once](bugs/deadline_test_failed_once.md) |
+| | S1, a guest that its user may not trace | [privileged_program_relays_agent_messages](bugs/privileged_program_relays_agent_messages.md) |
+| | S2, the daemon's CPU time | [clone_calls_exceed_cpu_share](bugs/clone_calls_exceed_cpu_share.md) |
+| | S3, a reused process ID | [reused_pid_acts_as_member](bugs/reused_pid_acts_as_member.md) |
+| | O2, O3, O6 and O7, slow starts and admission | [slow_starts_under_faults](bugs/slow_starts_under_faults.md) |
+| | O5, standbys in the queue; the wait reason | [standbys_starve_wide_fork](bugs/standbys_starve_wide_fork.md), [wait_reason_blames_unusable_host](bugs/wait_reason_blames_unusable_host.md) |
+| | O8, `EINTR` from the file guard | [file_guard_interrupts_open](bugs/file_guard_interrupts_open.md) |
+| | O11, a pending `SIGCONT` | [pending_sigcont_is_lost](bugs/pending_sigcont_is_lost.md) |
+| Testers | A failed consumer is listed as succeeded | [job_with_failed_consumer_is_listed_as_succeeded](bugs/job_with_failed_consumer_is_listed_as_succeeded.md) |
+| | Plain `unshare -m` counts as unconfined | By reading, only with exactly the host's mounts, so nothing was hidden from the parent |
+| | The races of 2229c2e and 7193b20 | Fixed before, and still without tests |
