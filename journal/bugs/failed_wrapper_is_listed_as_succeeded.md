@@ -34,7 +34,7 @@ A tester (a model) found that `drain` did not wait for such a job: `drain_return
 `test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart` checks.
 
 The same tester's `resident_job_stays_running_after_daemon_restart`: the janitor watches the parent's host, which is not the queue's for a
-resident parent. Such a job has no wrapper to wait for, so it confirms its outputs after 5 s, as before. A failure of its last
-write after that time is still listed as a success. Test: `test_fork_of_a_resident_parent_does_not_await_its_job`.
+resident parent. Such a job has no wrapper to wait for, so it keeps its clones until its files are committed. Test:
+`test_resident_job_keeps_its_clones_until_the_commit`.
 
-One fix is left to try, for that last case: record the queue's host with the fork.
+No fix is left to try.

@@ -95,8 +95,7 @@ def test_files_of_a_lost_container_are_compared(shared_pool, tmp_path, clone_tex
     assert ("differs between" in stderr) == (expected_status == 1)
 
 
-def test_fork_of_a_resident_parent_does_not_await_its_job(shared_pool, tmp_path):
-    """Nothing would end that wait after the loss of the submitting host."""
+def test_resident_job_keeps_its_clones_until_the_commit(shared_pool, tmp_path):
     parent = shared_pool.start_command("serve", tmp_path.name, "--", "cat", "{}", cwd=tmp_path)
     try:
         assert parent.stdout.readline() == "ready\n"
@@ -104,12 +103,12 @@ def test_fork_of_a_resident_parent_does_not_await_its_job(shared_pool, tmp_path)
         earlier_fork_ids = {row["fork_id"] for row in shared_pool.read_json("forks")}
         arguments = MapJob(tmp_path, [], READS, 1).format_arguments(f"--parent={tmp_path.name}")
         process = shared_pool.start_command(*arguments, cwd=tmp_path)
-
-        def has_fork_succeeded():
-            rows = [row for row in shared_pool.read_json("forks") if row["state"] == "succeeded"]
-            return {row["fork_id"] for row in rows} - earlier_fork_ids
-
-        wait_until(has_fork_succeeded, timeout_seconds=120)
-        assert (tmp_path / "report.json").read_text() and process.wait(timeout=120) == 0
+        wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
+        time.sleep(6)  # The clones of another job end after 5 s.
+        (fork_id,) = {row["fork_id"] for row in shared_pool.read_json("forks")} - earlier_fork_ids
+        phase = shared_pool.read_json("inspect", fork_id)["phase"]
+        process.terminate()
+        assert phase == "committed"
+        assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
     finally:
         parent.kill()

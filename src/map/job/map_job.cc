@@ -187,8 +187,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     StartThread([deadline, is_resident = program.is_resident()](MapJob& job) -> absl::Status {
       FF_ASSIGN_OR_RETURN(const bool is_committed,
                           job.state_.WaitUntil(&JobProgress::is_committed, deadline));
-      // The janitor expects a deferred outcome from the parent's host.
-      if (!is_committed && is_resident) job.queue_.ConfirmOutputs();
+      // A resident parent has no wrapper to wait for, and the janitor would watch the wrong host.
       if (!is_committed && !is_resident) job.queue_.DeferOutcome();
       FF_RETURN_IF_ERROR(job.state_.WaitUntil(&JobProgress::is_committed).status());
       absl::Status status = job.ConfirmOutputs();
