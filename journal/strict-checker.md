@@ -118,6 +118,56 @@ parents run as three users in every profile. The schedules of the earlier profil
 | dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
 | 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
 
+## Results for 0.5.0
+
+**The full check is incomplete, and did not pass.** Of its 38 runs with faults, 6 reached 500 forks, three of them without a violation. The others, and all 12
+without faults, ran at least one episode. That makes 133 episodes and 6,069 forks in 80 minutes, on about 8 of 32 shared cores, at load averages of 92 to 525.
+No run used the final commit.
+
+Each process ran `python3 -m promises local DIRECTORY --transport T --profile P`, most with `--keep-going`, with the default sizes, the tolerance of 0.5 s and the periodic disk
+audit. Some counts add two processes with different seeds, `a` to `e`. Episodes that were interrupted to free the CPUs do not count. Every history was checked again with the rules of 8965fe6.
+The table has the forks and the commits of the programs. Complete runs are in bold.
+
+| Profile | Multicast | Relay |
+|---|---|---|
+| `backlog-compound` | 52 on ae88857 | 31 on 49fa2ed |
+| `backlog-drains` | 160 on 49fa2ed; the drain | 58 on ae88857 |
+| `backlog-faultless` | **56** on 444f68b | **50** on 49fa2ed; 1 late |
+| `backlog-mixed` | 41 on 49fa2ed | 27 on ae88857 |
+| `backlog-partial` | **549** on ae88857 and 545bb08 | 33 on 49fa2ed |
+| `backlog-workers` | 40 on 49fa2ed | 36 on ae88857; 1 late |
+| `compound` | 76 on ae88857 | 32 on 49fa2ed |
+| `drains` | 73 on ae88857; 1 late | 58 on 49fa2ed |
+| `faultless` | **128** on 49fa2ed | **46** on 444f68b; 1 late |
+| `mixed` | **603** on 444f68b | **531** on 49fa2ed and 1832209; 2 late |
+| `partial` | 52 on ae88857 | 25 on 49fa2ed; 2 late |
+| `rapid` | 97 on 49fa2ed | 352 on ae88857 and 1832209 |
+| `repeat-faultless` | **127** on 444f68b | **52** on 444f68b |
+| `repeat-mixed` | 93 on ae88857 | 87 on 49fa2ed |
+| `repeat-partial` | 125 on ae88857; the port | **561** on 444f68b |
+| `replacements` | 159 on 444f68b | 39 on 49fa2ed; 2 late |
+| `resident-faultless` | **78** on 444f68b | **28** on 444f68b |
+| `resident-mixed` | 21 on 49fa2ed | 28 on ae88857 |
+| `resident-partial` | 41 on ae88857 | 38 on 444f68b |
+| `sort-compound` | 19 on 49fa2ed | 19 on ae88857 |
+| `sort-faultless` | **33** on 444f68b | **32** on 444f68b |
+| `sort-mixed` | 17 on 444f68b | 22 on ae88857 |
+| `tasks-faultless` | **54** on 444f68b | **62** on 444f68b |
+| `tasks-mixed` | 45 on 49fa2ed | 20 on ae88857 |
+| `mixed`, second form | **547** on 49fa2ed; 3 late | **516** on ae88857; 2 late; the standby |
+
+No rule about pages, results, messages, task outputs or clone lists was violated.
+
+| Violation | Finding |
+|---|---|
+| The standby: a fork did not end, and so its processes counted as leaks | [It served five pages per second](bugs/incomplete_standby_serves_five_pages_per_second.md). Fixed |
+| The port: a daemon did not restart | [Its page port was in use](bugs/restarted_daemon_finds_its_port_in_use.md). Fixed |
+| The drain: no return in 100 s | The load kept starting resident parents on that host; see "These were loosened" |
+| Late: 15 calls of `ff_fork` returned 0.5 to 1.19 s after their timeout | Not settled, and the limit is unchanged. All were at a load average of 148 to 367, two of them in episodes without faults. The system itself uses part of the tolerance: a failing fork waits up to 0.3 s to cancel a silent host's reservation, and then writes to etcd. This needs a run on an idle machine |
+
+The suite's 27 episodes passed once on 49fa2ed. On 545bb08, 23 passed before the run was stopped to free the CPUs. The final rules accept those histories too.
+An [earlier failure under ThreadSanitizer](bugs/pages_take_over_8_seconds_under_thread_sanitizer.md) did not repeat in the same form.
+
 ## Results of the first narrowing
 
 **The full check of docs/guarantees.md was not completed**, in either form. It needs several hours, and the machine's 32 cores were shared, at a
