@@ -8,8 +8,10 @@ Found by a tester (a model), area `review_paging`: `python_map_postpones_timers_
 memory. Each pause restarted
 `epoll_wait` with its whole timeout. The kernel does not report the remaining time.
 
-**Fix.** With the flags of Python's `map`, a timed epoll wait fails with `EINTR`, as after `SIGSTOP`. Python and event
-loops repeat it with the remaining time. Native code that does not expect that error would see it. Returning 0 would report a
-false timeout.
+**Attempt.** The pause made a timed epoll wait fail with `EINTR`, after which Python waits for the remaining time. The script
+passed, but native code then saw a new error (`python_map_interrupts_native_epoll_wait.sh`), so that was undone.
 
-**Test.** `tests/state/paused_event_loop.c`. It failed before the fix.
+**Fix.** An open file no longer causes the pause. It remains for a parent with shared memory, as in
+`child_hook_waits_for_paused_thread.md`.
+
+**Test.** `tests/state/named_semaphore.c` checks that an open file causes no tracing.

@@ -18,6 +18,7 @@ int main(void) {
   snprintf(name, sizeof name, "/flockfork-test-%d", getpid());
   sem_t* semaphore = sem_open(name, O_CREAT, 0600, 1);
   EXPECT(semaphore != SEM_FAILED && sem_unlink(name) == 0);
+  EXPECT(open("input", O_RDONLY | O_CREAT, 0644) >= 0); /* Nor does an open file. */
   start_thread(wait_for_signal, NULL);
   const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
   const ff_fork_attributes attributes = {

@@ -153,16 +153,6 @@ absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_c
       "to shared memory or use descriptors");
 }
 
-void GuestThreads::InterruptTimedEpollWaits() {
-  const auto interrupt_waits = [this](size_t index) {
-    for (StoppedThread& thread : shards_[index].threads) {
-      FF_RETURN_IF_ERROR(thread.InterruptTimedEpollWait());
-    }
-    return absl::OkStatus();
-  };
-  tracers_.RunTask(interrupt_waits).IgnoreError();
-}
-
 void GuestThreads::ResumeThreads() {
   const auto detach_shard = [this](size_t index) {
     for (const StoppedThread& thread : std::exchange(shards_[index].threads, {})) {

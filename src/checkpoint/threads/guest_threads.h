@@ -33,8 +33,6 @@ class GuestThreads {
   // enters fork(2), stops all other threads, and detaches the calling thread.
   absl::Status TraceCallerSyscalls();
   absl::Status StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled);
-  // See StoppedThread::InterruptTimedEpollWait.
-  void InterruptTimedEpollWaits();
 
   // Call these in order.
 

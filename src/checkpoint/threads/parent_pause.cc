@@ -130,8 +130,6 @@ absl::Status ParentPause::TraceParent(const PeerIdentity& parent, pid_t calling_
   const TimePoint resume_time = deadline + kCaptureStepGrace;
   absl::Status status = (*threads)->StopOtherThreadsAtFork(
       [&] { return may_resume_.HasBeenNotified() || Clock::now() >= resume_time; });
-  // Event loops, such as those of Python, then compute the remaining time themselves.
-  if (detaches_descriptors_) (*threads)->InterruptTimedEpollWaits();
   if (!status.ok() && may_resume_.HasBeenNotified() && is_state_unchanged()) {
     return absl::OkStatus();
   }

@@ -89,16 +89,6 @@ void StoppedThread::ContinuePartialTransfer(pid_t pid, uint64_t query_address) {
   if (tracee_.SetRegisters(*registers).ok()) registers_ = *registers;
 }
 
-absl::Status StoppedThread::InterruptTimedEpollWait() {
-  const uint64_t number = registers_.orig_rax;
-  const bool has_timeout = number == SYS_epoll_wait || number == SYS_epoll_pwait
-                               ? static_cast<int>(registers_.r10) > 0
-                               : number == SYS_epoll_pwait2 && registers_.r10 != 0;
-  if (!has_timeout || !IsInRestartableSyscall(registers_)) return absl::OkStatus();
-  registers_.rax = -EINTR;
-  return tracee_.SetRegisters(registers_);
-}
-
 // The kernel would abort the sequence when the thread continues, but not once it has seen the
 // thread in the trampoline, and not in a clone.
 absl::Status StoppedThread::AbortRestartableSequence() {

@@ -18,9 +18,6 @@ class StoppedThread {
   // the call returns. `query_address` is Trampolines::query_address in its process `pid`.
   void ContinuePartialTransfer(pid_t pid, uint64_t query_address);
 
-  // Makes an epoll wait that would restart with its whole timeout fail with EINTR instead.
-  absl::Status InterruptTimedEpollWait();
-
   const Tracee& GetTracee() const { return tracee_; }
   uint64_t GetSignalMask() const { return signal_mask_; }
   const __ptrace_rseq_configuration& GetRseq() const { return rseq_; }
