@@ -11,4 +11,6 @@ Found by a tester (a model), area `everyday`, as a regression since 0.4.0.
 **Test.** `test_python_script_without_suffix_can_warn_in_a_task`. Seen to fail on the old code.
 
 The same tester's `python_logged_exception_fails_job` had a related cause: a traceback opens the missing `*.py`. That open is now
-exempt like the lookup. It is a case of `test_directories_and_programs_of_tasks_must_equal_the_parents`, seen to fail on the old code.
+exempt if `linecache` makes it: `test_traceback_needs_no_source_file`. A first version exempted each such open, and so hid a missing
+`settings.py`, which a tester (a model) showed with `task_misses_python_file_unnoticed`. That is a case of
+`test_directories_and_programs_of_tasks_must_equal_the_parents`.

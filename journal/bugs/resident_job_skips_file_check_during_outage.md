@@ -18,7 +18,7 @@ lacks, or of a container, is in that case compared only between the tasks. `docs
 **Test.** `test_files_are_compared_although_the_parent_does_not_answer`, seen to fail on the old code.
 The remainder is `job_of_ended_parent_accepts_outdated_file`.
 
-The first version waited forever after the loss of the parent's host, which a tester (a model) found with
+The first version waited 5 minutes after the loss of the parent's host, which a tester (a model) found with
 `job_hangs_after_loss_of_resident_host`. An unreachable host without a lease now counts as an ended parent.
 `test_job_grows_onto_a_returning_host_after_a_takeover` was seen to fail without that.
 

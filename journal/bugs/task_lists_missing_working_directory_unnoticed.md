@@ -18,3 +18,11 @@ A tester (a model) found two regressions, since `stat` and `chdir` did not find 
 `glob_of_missing_working_directory_is_empty` and `spawn_pool_hangs_without_working_directory`. `stat` now finds it. In Python,
 `getcwd` fails as before, because a spawned worker also lacks its script. Test:
 `test_python_gets_an_error_for_a_missing_working_directory`.
+
+In `getcwd_in_deleted_directory_names_another`, a task's own deleted directory got the fork point's path. The inode is now compared too:
+`test_getcwd_fails_in_a_directory_that_the_task_has_deleted`.
+
+Still open, from the same tester: `find_in_missing_working_directory_is_empty`. A listing through a descriptor of the missing directory, or
+of `..`, is not compared.
+
+One fix is left to try: resolve such paths against the fork point's directory.

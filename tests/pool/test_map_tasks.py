@@ -177,7 +177,7 @@ def check_job_with_local_indexes(pool, job, expected_error):
         ("os.system('busybox stat index/data')", "rm copy/data", "is missing on a clone's host"),
         ("ctypes.CDLL(None).syscall(21, b'index/data', 0)", "rm copy/data", "is missing"),  # access
         ("ctypes.CDLL(None).syscall(2, b'index/data', 0)", "echo >copy/data", "differs"),  # open
-        ("ctypes.CDLL(None).open(b'index/a.py', 0)", ">parent/copy/a.py", None),  # As a traceback.
+        ("ctypes.CDLL(None).open(b'index/a.py', 0)", ">parent/copy/a.py", "is missing"),
         ("os.path.islink('index/data')", "rm copy/data", None),
         ("os.lstat('index'); os.path.lexists('index/data')", "rm copy/data", None),  # As realpath.
         ("os.system('rm -f index/data')", "rm copy/data", None),
@@ -329,3 +329,17 @@ def test_python_script_without_suffix_can_warn_in_a_task(shared_pool, tmp_path):
     (create_local_indexes(tmp_path)[1] / "tool").write_text(script)
     job = MapJob(tmp_path, [sys.executable, "parent/copy/tool", "{}"], (READS[0][:2],))
     check_job_with_local_indexes(shared_pool, job, None)
+
+
+def test_traceback_needs_no_source_file(shared_pool, tmp_path):
+    (create_local_indexes(tmp_path)[1] / "a.py").touch()
+    statement = """import importlib.machinery, linecache
+loader = importlib.machinery.SourceFileLoader("a", "index/a.py")
+linecache.getlines("index/a.py", dict(__name__="a", __loader__=loader))"""
+    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:2],))
+    check_job_with_local_indexes(shared_pool, job, None)
+
+
+def test_getcwd_fails_in_a_directory_that_the_task_has_deleted(shared_pool, tmp_path):
+    statement = "assert os.system('cd $(mktemp -dp .); rmdir $PWD && ! /bin/pwd -P') == 0"
+    MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:2],)).run_map(shared_pool)

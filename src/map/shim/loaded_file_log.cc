@@ -84,10 +84,11 @@ absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
   return MakeErrnoError("cannot log the use of %s", path);
 }
 
-uint64_t ReadWorkingDirectoryDevice() {
+// Combines the device and the inode.
+uint64_t ReadWorkingDirectoryId() {
   struct stat status {};
   stat(".", &status);
-  return status.st_dev;
+  return (status.st_dev << 32) ^ status.st_ino;
 }
 
 // File times come from the coarse clock, so a second write within one tick keeps the version.
@@ -112,7 +113,7 @@ absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory) {
   GetTaskLogPointer() =
       new TaskLog{true, time_ns, GetProcPath(getpid(), absl::StrCat("fd/", fd)), fd, GetFileId(fd)};
   FF_RETURN_IF_ERROR(
-      AppendEntry({.device = ReadWorkingDirectoryDevice(), .access = FileAccess::kWorkingDirectory},
+      AppendEntry({.device = ReadWorkingDirectoryId(), .access = FileAccess::kWorkingDirectory},
                   working_directory));
   return fd;
 }
@@ -122,8 +123,7 @@ std::optional<std::string> FindTaskWorkingDirectory() {
       TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
   FileLogEntry entry;
   if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
-      entry.access != FileAccess::kWorkingDirectory ||
-      entry.device != ReadWorkingDirectoryDevice()) {
+      entry.access != FileAccess::kWorkingDirectory || entry.device != ReadWorkingDirectoryId()) {
     return std::nullopt;
   }
   std::string path(entry.path_length, '\0');

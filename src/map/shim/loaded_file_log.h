@@ -13,7 +13,7 @@ const char* GetResidentLogPath();
 // that the task starts append to it too, for as long as that process exists.
 absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory);
 
-// Returns that `working_directory`, unless the caller has moved to another file system.
+// Returns that `working_directory`, unless the caller has moved to another directory.
 std::optional<std::string> FindTaskWorkingDirectory();
 
 // Returns the time of CreateTaskFileLog in all those processes, by ReadFileClockNanoseconds, and

@@ -18,7 +18,8 @@ Result CallPython(const char* name, Arguments... arguments) {
 }
 
 // Returns ascii() of the borrowed result of `get_object`, or an empty string.
-std::string FormatPythonObject(void* (*get_object)()) {
+template <typename Function>
+std::string FormatPythonObject(Function get_object) {
   if (CallPython<int>("Py_IsInitialized") == 0 ||
       CallPython("PyGILState_GetThisThreadState") == nullptr) {
     return "";
@@ -45,6 +46,22 @@ bool IsCalledByPythonImport() {
   });
   return absl::StrContains(name, "importlib") || absl::StrContains(name, "pkg_resources") ||
          name == "'pkgutil'" || name == "'site'";
+}
+
+bool IsCalledByPythonTraceback() {
+  constexpr int kMaxDepth = 3;
+  for (int depth = 1; depth <= kMaxDepth; ++depth) {
+    const std::string text = FormatPythonObject([depth] {
+      void* frame = CallPython("PyEval_GetFrame");
+      for (int index = 0; index < depth && frame != nullptr; ++index) {
+        frame = CallPython("PyFrame_GetBack", frame);
+        CallPython<void>("Py_DecRef", frame);  // The thread's stack keeps it.
+      }
+      return frame;
+    });
+    if (text.ends_with(" updatecache>")) return true;
+  }
+  return false;
 }
 
 bool IsCalledByPythonLinkTest() {

@@ -9,6 +9,9 @@ bool IsCalledByPythonImport();
 // The same for os.path.realpath and os.path.islink, which treat a missing file like a regular one.
 bool IsCalledByPythonLinkTest();
 
+// The same for linecache, which reads the source lines of a traceback.
+bool IsCalledByPythonTraceback();
+
 bool HasPythonInterpreter();
 
 }  // namespace flockfork

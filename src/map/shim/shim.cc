@@ -31,6 +31,7 @@
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
 #include "map/shim/process_restart.h"
+#include "map/shim/python_caller.h"
 #include "map/shim/runtime_libraries.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
@@ -120,6 +121,8 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
     if (clone_pid_ == 0 && has_input_argument_ && (flags & O_ACCMODE) != O_RDONLY)
       RecordWrittenPath(directory_fd, path);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
+    if (IsInTask() && std::string_view(path).ends_with(".py") && IsCalledByPythonTraceback())
+      return std::nullopt;
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
   }
@@ -128,6 +131,11 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
 }
 
 void Shim::InterceptRead(int fd) {
+  // tcmalloc reads a pipe with its lock held. In this order, the calls cannot mistake a placeholder
+  // that becomes /dev/null for such a pipe.
+  if (struct stat status{}; (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY &&
+                            fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode))
+    return;
   const GuestMutexLock lock(&mutex_);
   if (FindPlaceholder(fd) == nullptr) return;
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);

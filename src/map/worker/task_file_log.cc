@@ -181,7 +181,6 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
     const FileVersion version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
     if (!source_path.has_value()) {
       if (IsSubstituteFile(path)) return MakeMissingShimError("a program that a task starts");
-      if (entry.version == FileVersion() && path.ends_with(".py")) continue;  // For a traceback.
       if (IsPrivateToTask(entry, path, start_time_ns)) continue;
       // The task has hidden an old file from itself, or has created the file that it had missed.
       if (entry.version == FileVersion() && version != FileVersion() &&
