@@ -106,8 +106,9 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
     assert job.read_output_lines() == ["@read0/1", "@read0/2", f"{tmp_path}/private/sample"]
 
 
-def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd):
-    job = create_job_in_private_directory(tmp_path, "glob.glob('*')")
+@pytest.mark.parametrize("call", ["glob.glob('*')", "glob.glob('../*')"])
+def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd, call):
+    job = create_job_in_private_directory(tmp_path, call)
     job.command[2] = '"$0" -c "$1" {1} {2}'
     with pytest.raises(subprocess.CalledProcessError):
         run_map_on_private_file_system(shared_pool, job)

@@ -92,7 +92,8 @@ std::string NormalizePath(const std::filesystem::path& path) {
 // Returns whether every host has entries of its own in the directory `path`, or only this task has
 // the directory.
 bool IsLocalDirectory(const FileLogEntry& entry, const std::string& path, int64_t start_time_ns) {
-  if (NormalizePath(path) == ".") return false;  // The host lacks the working directory.
+  // The host lacks the working directory.
+  if (NormalizePath(path) == "." || NormalizePath(path).starts_with("..")) return false;
   std::error_code error;
   const std::string real_path = NormalizePath(std::filesystem::weakly_canonical(path, error));
   struct stat status {};

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Defect: on a clone host that lacks the working directory, a task's `find .` finds nothing, and map exits 0. TRIGGER=glob lists ".." instead.
+# Defect: on a clone host that lacks the working directory, a task's `find .` finds nothing, and map exits 0. TRIGGER=glob lists ".." instead, which fails the job.
 # Expected: the output of a plain run, or a failure. The control shares the working directory.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
