@@ -14,3 +14,4 @@ The same tester's `python_logged_exception_fails_job` had a related cause: a tra
 exempt if `linecache` makes it: `test_traceback_needs_no_source_file`. A first version exempted each such open, and so hid a missing
 `settings.py`, which a tester (a model) showed with `task_misses_python_file_unnoticed`. That is a case of
 `test_directories_and_programs_of_tasks_must_equal_the_parents`.
+So is `linecache_reads_outdated_file_unnoticed`: the second version also exempted a file that exists.

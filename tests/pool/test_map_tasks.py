@@ -178,6 +178,7 @@ def check_job_with_local_indexes(pool, job, expected_error):
         ("ctypes.CDLL(None).syscall(21, b'index/data', 0)", "rm copy/data", "is missing"),  # access
         ("ctypes.CDLL(None).syscall(2, b'index/data', 0)", "echo >copy/data", "differs"),  # open
         ("ctypes.CDLL(None).open(b'index/a.py', 0)", ">parent/copy/a.py", "is missing"),
+        ("import linecache; linecache.getlines('index/a.py')", ">copy/a.py", "is missing on the"),
         ("os.path.islink('index/data')", "rm copy/data", None),
         ("os.lstat('index'); os.path.lexists('index/data')", "rm copy/data", None),  # As realpath.
         ("os.system('rm -f index/data')", "rm copy/data", None),

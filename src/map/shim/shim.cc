@@ -121,7 +121,8 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
     if (clone_pid_ == 0 && has_input_argument_ && (flags & O_ACCMODE) != O_RDONLY)
       RecordWrittenPath(directory_fd, path);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
-    if (IsInTask() && std::string_view(path).ends_with(".py") && IsCalledByPythonTraceback())
+    if (IsInTask() && std::string_view(path).ends_with(".py") &&
+        faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 && IsCalledByPythonTraceback())
       return std::nullopt;
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
