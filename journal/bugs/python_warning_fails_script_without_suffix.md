@@ -15,3 +15,4 @@ exempt if `linecache` makes it: `test_traceback_needs_no_source_file`. A first v
 `settings.py`, which a tester (a model) showed with `task_misses_python_file_unnoticed`. That is a case of
 `test_directories_and_programs_of_tasks_must_equal_the_parents`.
 So is `linecache_reads_outdated_file_unnoticed`: the second version also exempted a file that exists.
+Python prints some tracebacks from C (`native_python_traceback_fails_job`), so the missing source of an imported module is exempt too.

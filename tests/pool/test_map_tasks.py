@@ -336,7 +336,9 @@ def test_traceback_needs_no_source_file(shared_pool, tmp_path):
     (create_local_indexes(tmp_path)[1] / "a.py").touch()
     statement = """import importlib.machinery, linecache
 loader = importlib.machinery.SourceFileLoader("a", "index/a.py")
-linecache.getlines("index/a.py", dict(__name__="a", __loader__=loader))"""
+linecache.getlines("index/a.py", dict(__name__="a", __loader__=loader))
+sys.modules.update(a=None, b=type(sys)("b")); sys.modules["b"].__file__ = "index/a.py"
+exec(compile("type('A', (), dict(__del__=lambda self: 1 / 0))()", "index/a.py", "exec"))"""
     job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:2],))
     check_job_with_local_indexes(shared_pool, job, None)
 

@@ -64,6 +64,28 @@ bool IsCalledByPythonTraceback() {
   return false;
 }
 
+bool IsImportedPythonFile(const char* path) {
+  const auto find_module_path = [path]() -> void* {
+    void* const modules = CallPython("PyImport_GetModuleDict");
+    void* name = nullptr;
+    void* module = nullptr;
+    if (CallPython("PyErr_Occurred") != nullptr) return nullptr;
+    for (ssize_t position = 0;
+         CallPython<int>("PyDict_Next", modules, &position, &name, &module) != 0;) {
+      void* const variables = CallPython("PyModule_GetDict", module);
+      void* const file = variables == nullptr
+                             ? nullptr
+                             : CallPython("PyDict_GetItemString", variables, "__file__");
+      const char* const text =
+          file == nullptr ? nullptr : CallPython<const char*>("PyUnicode_AsUTF8", file);
+      CallPython<void>("PyErr_Clear");  // Either object can have another type.
+      if (text != nullptr && std::string_view(text) == path) return file;
+    }
+    return nullptr;
+  };
+  return !FormatPythonObject(find_module_path).empty();
+}
+
 bool IsCalledByPythonLinkTest() {
   // The text of a frame ends with the name of its function.
   const std::string frame = FormatPythonObject([] { return CallPython("PyEval_GetFrame"); });

@@ -12,6 +12,9 @@ bool IsCalledByPythonLinkTest();
 // The same for linecache, which reads the source lines of a traceback.
 bool IsCalledByPythonTraceback();
 
+// Returns whether `path` is the __file__ of a module, which a traceback printed by C code opens.
+bool IsImportedPythonFile(const char* path);
+
 bool HasPythonInterpreter();
 
 }  // namespace flockfork

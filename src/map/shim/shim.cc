@@ -122,7 +122,8 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
       RecordWrittenPath(directory_fd, path);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
     if (IsInTask() && std::string_view(path).ends_with(".py") &&
-        faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 && IsCalledByPythonTraceback())
+        faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 &&
+        (IsCalledByPythonTraceback() || IsImportedPythonFile(path)))
       return std::nullopt;
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
