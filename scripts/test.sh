@@ -55,7 +55,7 @@ run_unit_tests() {
 start_background_job() {
   rm -f "build/$1.passed"
   : >"build/$1.log"
-  env --default-signal=INT chrt --idle 0 "${@:2}" &>"build/$1.log" && touch "build/$1.passed" &
+  env --default-signal=INT "${@:2}" &>"build/$1.log" && touch "build/$1.passed" &
   background_pids[$1]=$!
 }
 
@@ -117,14 +117,14 @@ done
 scripts/install-dependencies.sh
 scripts/build.sh all
 
-# Jobs that use all cores run one at a time.
-readonly LOCK_COMMAND=(flock build/background-job.lock)
+# Jobs that use all cores run one at a time, and yield to the tests.
+readonly BATCH_COMMAND=(chrt --idle 0 flock build/background-job.lock)
 declare -A background_pids
 for stage in "${stages[@]}"; do
   case $stage in
-    lint) start_background_job lint "${LOCK_COMMAND[@]}" scripts/lint.sh ;;
+    lint) start_background_job lint "${BATCH_COMMAND[@]}" scripts/lint.sh ;;
     sanitize | fuzz | threads)
-      start_background_job "$stage" "${LOCK_COMMAND[@]}" scripts/build-instrumented.sh "$stage"
+      start_background_job "$stage" "${BATCH_COMMAND[@]}" scripts/build-instrumented.sh "$stage"
       ;;
     emulated) start_background_job emulated scripts/emulator/run-tests.sh long ;;
   esac
