@@ -20,3 +20,24 @@ eight rows are from `bench/compare_releases.py`. The others time Python's `commi
 
 Forks and `map` jobs are within the noise. A large commit takes about a fifth longer, and a short Python job about 0.1 s longer. The reads
 vary too much for a ratio. None of the differences was profiled, and nothing was measured on separate machines.
+
+## With all fixes
+
+The same method, with ddabfe6.
+
+| Case | 0.4.0 | ddabfe6 |
+|---|---|---|
+| Cold fork, overhead in s | 4.91, 4.56, 4.60 | 4.60, 4.56, 4.61 |
+| Warm fork, overhead in s | 0.090, 0.122, 0.103 | 0.192, 0.193, 0.196 |
+| First start of 64 clones, ms | 253, 219, 205 | 205, 340, 180 |
+| Repeated start, ms | 157, 171, 155 | 164, 158, 166 |
+| Cold `map` job, s | 3.31, 3.20, 3.11 | 3.09, 3.08, 3.02 |
+| `map` job with a new parent, s | 2.99, 3.22, 3.13 | 3.09, 2.93, 3.13 |
+| Python, uneven items, s | 3.60, 3.53, 3.66 | 3.65, 3.54, 3.55 |
+| Python, cheap items, s | 0.55, 0.49, 0.46 | 0.55, 0.48, 0.55 |
+| First commit of 1 KiB on a pool, ms | 25, 23, 31 | 43, 39, 48 |
+| Second commit of 1 KiB, ms | 17, 19, 11 | 18, 25, 31 |
+| Commit of 256 MiB, ms | 926, 911, 791 | 1,103, 1,103, 1,017 |
+| Read of 256 MiB, ms | 1,213, 1,162, 449 | 673, 1,270, 661 |
+
+The warm fork of 512 MiB takes 0.09 s longer, presumably for the [comparison of its bytes](bugs/concurrent_migrations_hide_a_changed_page.md).

@@ -1,6 +1,8 @@
 """The state in which a task job ends, and the losses after which Python's map forks again."""
 
+import base64
 import os
+import re
 import signal
 import sys
 import time
@@ -144,12 +146,22 @@ def test_job_of_a_clone_does_not_wait_for_draining_hosts(pool, tmp_path):
     assert process.communicate(timeout=60)[0] == "refused\n"
 
 
+def read_stream_bytes(pool):
+    metrics = pool.run_command("metrics").stdout
+    return float(re.search(r"(?m)^\w+group_payload_bytes_total (.*)", metrics)[1])
+
+
 def test_job_fails_after_the_loss_of_its_snapshot_and_its_only_clone(create_pool, tmp_path):
     pool = create_pool(4, settings={"restart_timeout_seconds": 2})
     job = create_job(tmp_path)
     job.clone_count = 1
+    # The server can repeat a stream of up to 4 MiB without the snapshot.
+    (tmp_path / "index").write_bytes(base64.encodebytes(os.urandom(10 << 20)))
+    job.command[1] += '; BEGIN { while ((getline line[n++] <"index") > 0); close("index") }'
+    job.command[1] += 'END { for (n in line) count += index(line[n], " ") }'
     process = job.start_gated_map(pool)
     job.wait_for_clones_at_gate(process)
+    wait_until(lambda: read_stream_bytes(pool) > 6 << 20)
     (fork,) = pool.read_json("forks")
     (clone,) = pool.read_json("inspect", fork["fork_id"])["members"]
     for pid in list_snapshots(pool):
