@@ -68,8 +68,8 @@ void ControlClient::InterruptPoll() {
   interrupt_.Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &interrupt_);
 }
 
-void ControlClient::Drain() {
-  while (!calls_.empty()) Poll(TimePoint::max());
+void ControlClient::Drain(TimePoint deadline) {
+  while (!calls_.empty() && Clock::now() < deadline) Poll(deadline);
 }
 
 void ControlClient::CancelCalls() {

@@ -71,8 +71,8 @@ class ControlClient {
   void Poll(TimePoint deadline);
   // Makes the current or next Poll return. Never blocks.
   void InterruptPoll();
-  // Waits for every call.
-  void Drain();
+  // Waits for every call, or until `deadline`.
+  void Drain(TimePoint deadline = TimePoint::max());
   // Ends the calls in progress without running their callbacks.
   void CancelCalls();
   // The same for one call. Does not wait.

@@ -22,7 +22,6 @@ namespace {
 // A reservation outlives the deadline by this time, in which a successor of a lost coordinator can
 // still release the clones of a committed fork.
 constexpr Duration kReservationGracePeriod = 10s;
-constexpr Duration kCancellationTimeout = 300ms;
 // After leases have expired together, the healthy hosts are listed again within this time.
 constexpr Duration kRegistrationPeriod = 5s;
 constexpr Duration kRenewalTimeout = 2s;
@@ -58,11 +57,21 @@ CloneProvisioner::CloneProvisioner(const ClusterContext& context, ProvisioningRe
                         .is_elastic = request_.is_elastic || request_.grant}),
       client_(context.channels, request_.fork_id, request_.epoch) {}
 
-CloneProvisioner::~CloneProvisioner() { CancelReservations(); }
+CloneProvisioner::~CloneProvisioner() {
+  selector_.CancelReservations();
+  client_.Drain();
+}
 
 void CloneProvisioner::CancelReservations() {
   selector_.CancelReservations();
-  client_.Drain();
+  WaitForCancellations();
+}
+
+// A fork that is not elastic fails at its deadline, and leaves the remaining wait to the
+// destructor.
+void CloneProvisioner::WaitForCancellations() {
+  const bool fails_at_deadline = request_.may_queue && !request_.is_elastic;
+  client_.Drain(fails_at_deadline ? request_.deadline : TimePoint::max());
 }
 
 void CloneProvisioner::StartNextRound(proto::HostGrant grant, TimePoint deadline) {
@@ -143,7 +152,7 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
   while (!request_.is_cancelled()) {
     if (selector_.NeedsPlacement()) SupplyPlacement();
     std::optional<absl::Status> outcome = selector_.RunStep(Clock::now());
-    if (calls_.empty()) client_.Drain();  // Only cancellations can be in progress.
+    if (calls_.empty()) WaitForCancellations();  // No other call can be in progress.
     if (outcome) return *std::move(outcome);
     if (!selector_.NeedsPlacement()) {
       client_.Poll(std::min(request_.deadline, Clock::now() + HostSelector::kStepInterval));
@@ -277,6 +286,7 @@ void CloneProvisioner::CancelReservation(const HostReservation& reservation) {
 }
 
 void CloneProvisioner::AbandonCalls() {
+  if (calls_.empty()) return;  // The cancellations of the last round must still reach their hosts.
   client_.CancelCalls();
   calls_.clear();
 }

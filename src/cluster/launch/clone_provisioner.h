@@ -36,6 +36,8 @@ struct ProvisioningRequest {
 // Runs a HostSelector on the real pool. Not thread-safe.
 class CloneProvisioner final : private HostSelectorIo {
  public:
+  static constexpr Duration kCancellationTimeout = 300ms;
+
   CloneProvisioner(const ClusterContext& context, ProvisioningRequest request);
   // Cancels every reservation that is not kept.
   ~CloneProvisioner() override;
@@ -75,6 +77,7 @@ class CloneProvisioner final : private HostSelectorIo {
 
  private:
   absl::Status RunSelector(HostSelector::Stage goal);
+  void WaitForCancellations();
   absl::StatusOr<Placement> WaitForPlacement() const;
   void SupplyPlacement();
   bool CanKnownHostsSuffice() const;

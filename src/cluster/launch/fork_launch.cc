@@ -24,6 +24,8 @@
 namespace flockfork {
 namespace {
 
+constexpr Duration kAbortTimeout = 1s;
+
 template <size_t kSize>
 std::string GenerateRandomBytes() {
   const auto bytes = GenerateRandom<std::array<char, kSize>>();
@@ -64,7 +66,8 @@ absl::Status CreateAbortedRecord(ForkStore& forks, proto::ForkRecord record,
   record.set_phase(proto::ForkRecord::ABORTED);
   record.set_abort_reason(reason);
   record.set_finished_unix_us(GetUnixMicroseconds());
-  return forks.WriteRecord(record, /*expected_revision=*/0, /*lease_id=*/0, Clock::now() + 1s)
+  return forks
+      .WriteRecord(record, /*expected_revision=*/0, /*lease_id=*/0, Clock::now() + kAbortTimeout)
       .status();
 }
 
@@ -479,13 +482,18 @@ void ForkLaunch::NoteStep(const char* name) {
 }
 
 void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channel) {
+  GetMetrics().forks_failed.Increment();
+  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
+  // No commit is possible any more, so the parent waits for the cleanup only if that ends before
+  // deadline_ even when a host and etcd do not answer.
+  constexpr Duration kMaxCleanupDuration = CloneProvisioner::kCancellationTimeout + kAbortTimeout;
+  const bool reports_first = Clock::now() + kMaxCleanupDuration >= deadline_;
+  if (!has_returned_ && reports_first) channel.report_failure(cause);
   provisioner_.reset();
   grant_waiter_.reset();
   snapshot_.reset();
   origins_.reset();
   image_.reset();
-  GetMetrics().forks_failed.Increment();
-  spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
 
   // Returns false while etcd is unavailable. A failed commit has resolved the record already.
   const auto abort_record = [&, reason = std::string(cause.message())] {
@@ -494,10 +502,10 @@ void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channe
         absl::IsUnavailable(CreateAbortedRecord(context_.forks, record_, reason)))
       return false;
     return !absl::IsUnavailable(
-        ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + 1s).status());
+        ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + kAbortTimeout).status());
   };
   bool is_aborted = record_revision_ != 0 && abort_record();
-  if (!has_returned_) channel.report_failure(cause);
+  if (!has_returned_ && !reports_first) channel.report_failure(cause);
   // This host's lease can outlast an outage of etcd, so the janitor would not abort the record.
   while (!is_aborted) is_aborted = abort_record();
 }
