@@ -19,3 +19,6 @@ does unlinking a local file if the daemon has reached `fs.inotify.max_user_watch
 that replacing is harmless. On a remote file system, a changed link count excuses the change time again. So there, a
 write that keeps the size and the modification time is still missed if an unlink follows.
 `test_unlinked_remote_file_is_still_served` checks the unlink, and failed before this change.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

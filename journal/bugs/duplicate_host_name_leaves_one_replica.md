@@ -14,3 +14,6 @@ partitioned.
 
 **Test.** `SecondDaemonWithOneNameIsRefusedOrDisplacesTheFirst`. It uses new interfaces and was not run on
 0.4.0; the script fails there.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

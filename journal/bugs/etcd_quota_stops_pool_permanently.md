@@ -14,3 +14,6 @@ exceeded` now counts as an unknown outcome, because etcd can apply such a write.
 `dbSizeInUse` does not fall after a compaction until further writes, so the first version kept refusing.
 
 **Test.** `StoreQuotaTest`. It was not run on the old code; the script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed (two tests failed, and one timed out).

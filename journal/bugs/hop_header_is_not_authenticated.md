@@ -14,3 +14,6 @@ sent or received. A forger on the path can still drop or delay datagrams.
 
 **Test.** `DatagramTest.RejectsEveryOtherChangeAndEveryTruncation` and `TransportTest.CountsAndDropsInvalidDatagrams`. Their new parts need the
 new class, so they were not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -12,3 +12,6 @@ does not count as one of the two copies.
 
 **Test.** The end of `test_parent_host_is_a_memory_server_whenever_it_has_the_snapshot`. It was not run
 on that version; the script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

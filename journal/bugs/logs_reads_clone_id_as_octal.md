@@ -9,3 +9,6 @@
 **Fix.** Leading zeros are removed first, from every integer argument of the command.
 
 **Test.** An assertion about `logs` in `tests/pool/test_job_commands.py`. It was not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

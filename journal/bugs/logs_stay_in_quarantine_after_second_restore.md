@@ -9,3 +9,6 @@
 **Fix.** It also recovers the log of each recorded attempt.
 
 **Test.** `AuditRecoversAQuarantinedReplicaOnAHostThatTheLedgerDoesNotList`. It was not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

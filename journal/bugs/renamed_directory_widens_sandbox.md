@@ -11,3 +11,6 @@ at its own path.
 
 **Test.** `test_rename_outside_a_read_only_sandbox_adds_no_access`. I did not run it on the old code, on which the
 script fails.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -10,3 +10,6 @@ Found by a tester (a model), area `review_storage`. Scripts: `repair_without_roo
 which the records of old results would lack.
 
 **Test.** `test_repair_sends_nothing_to_a_disk_without_room`. It was not run without the fix.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

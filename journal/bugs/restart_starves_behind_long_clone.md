@@ -11,3 +11,6 @@
 
 **Test.** `QueuePolicyTest.SmallClonesDoNotTakeTheCoresThatARestartWaitsFor`, now on two hosts. It was
 not run on that version; the script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

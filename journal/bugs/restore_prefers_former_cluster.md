@@ -10,3 +10,6 @@ Scripts: `restore_prefers_former_cluster.sh`.
 **Fix.** The members refuse to start and name the two that disagree.
 
 **Test.** `StartPolicyTest.BootstrapRefusesDataOfDifferentClusters`, which was not run on that version.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -13,3 +13,6 @@ one host combine them, and continues.
 
 **Test.** `DaemonThatDoesNotNameItselfTakesOnlyResultsOfEarlierFormats` and
 `CombinesCorruptReplicasOfFormat1`. They were not run without the fix.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -28,3 +28,6 @@ controls its code, and would escape its allocation. `test_clone_fetches_pages_af
 
 The two limits above cannot be removed. The scheduler needs the process to end, and the pages need memory. Beyond them this is the loss
 of the only source, and the clones are reported as failed.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed (four cases of five).

@@ -17,3 +17,6 @@ The peak thread counts for 1.5 million reads in 37 ranges, one run each on a loa
 | 32 | Not run, for lack of threads | 24 | Not run | 1,880 |
 
 **Test.** `SendSchedulerTest`. The old code has no such class, so only the table shows the difference.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

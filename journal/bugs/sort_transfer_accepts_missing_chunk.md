@@ -8,3 +8,6 @@ zeros, which only the merge's checksums could find.
 **Fix.** A chunk must start where the previous one has ended. Otherwise the run file counts as lost, and its tasks run again.
 
 **Test.** `RangeFetchTest.TransferWithMissingOrRepeatedChunkIsLost`. It was not run on the old code, where the class was private.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

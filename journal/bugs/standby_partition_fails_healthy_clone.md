@@ -12,3 +12,6 @@ answer. If it was in fact never released, its restart now waits for the end of t
 
 **Test.** `CloneMonitorTest.NewCoordinatorKeepsTheAttemptOnALeasedHostThatItCannotReach`. It was not run
 on the old code; the script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

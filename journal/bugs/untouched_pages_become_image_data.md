@@ -13,3 +13,6 @@ which the script fails.
 
 **Review.** `sparse_table_times_out_fork.sh` (area `review_memory`): three million ranges made a fork time out. At most
 the longest 262,144 are recorded. `UntouchedRangesTest.CountIsLimited` checks it.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

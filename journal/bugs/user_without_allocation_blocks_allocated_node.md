@@ -14,3 +14,6 @@
   It now ends after three quarters of the caller's remaining time.
 - Tests: `DenialAfterTheStartOfAForkRefusesItWithoutAWait` and `SlowAnswerAdmitsALaterCallWithAShortDeadline`, which I
   did not run on the old code, and `test_outage_refuses_new_clones_and_keeps_running_ones`.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed (the first test failed, and the second hung).

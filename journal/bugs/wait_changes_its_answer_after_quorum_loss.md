@@ -32,3 +32,6 @@ So did `wait_fails_for_completed_job_after_quorum_loss` and `etcd_outage_loses_o
 **Review.** `partition_after_last_task_fails_successful_job` (a model, area `review_daemon`) reaches the known issue with one fault: a submitting host that is
 cut off for over 20 s after the last task loses its clones, and its successful job stays failed. The old code reported failed and later succeeded. The fix
 stays, because a caller can have acted on the first answer. Keeping such a fork undecided until its queue's host returns would give both, and was not built.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -15,3 +15,6 @@ timer for the pool; see `unrelated_fork_suspends_all_holds.md`.
 **Test.** `QueuePolicyTest.HoldForAWideForkBlocksNoForkThatARunningOneWaitsFor`. It was not run on the
 old code; the script fails there and passes now. `WideForkDoesNotStarveBehindLongJobs` checks the other
 side.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -12,3 +12,6 @@ over other users still goes only to a user's oldest fork.
 
 **Test.** `QueuePolicyTest.OlderForkForOtherHostsHidesNoWideFork`. It was not run on the old code; the
 script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

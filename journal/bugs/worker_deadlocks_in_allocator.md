@@ -12,3 +12,6 @@ arena. Threads resume by themselves after 200 ms without its progress, and are s
 
 **Test.** `ProgramThreadsTest.SuspendsNoThreadThatHoldsALockOfTheAllocator`. It needs the new parameter, so it was not
 run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.
