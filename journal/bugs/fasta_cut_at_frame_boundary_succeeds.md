@@ -16,3 +16,6 @@ The remainder is `fasta_cut_at_line_end_succeeds`.
 That script shows with `cmp` that its truncated input equals another, complete input, which `map` has to accept.
 
 No fix is left to try.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

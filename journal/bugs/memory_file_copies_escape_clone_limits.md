@@ -8,3 +8,6 @@
 - The script now prints 0 MiB, since the first copy alone exceeds the statement.
 - Test: `test_copy_of_an_unlinked_file_counts_against_the_stated_memory`, on the emulated kernel. I did not run it on
   the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

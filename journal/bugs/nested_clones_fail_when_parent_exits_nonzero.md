@@ -19,3 +19,6 @@ fail there.
 `test_nested_clone_outlives_the_outer_fork` failed without that fetch.
 
 For served files, see `nested_clone_loses_file_of_outer_fork.md`.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -9,3 +9,6 @@
 **Fix.** It runs it only for a member without data.
 
 **Test.** A second call in `tests/local/test_bundle.py`. It was not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -11,3 +11,6 @@ explicit value is kept.
 
 **Test.** `DaemonConfigTest.HostOfAnEtcdMemberLeavesMoreOfItsDiskFreeByDefault`. It was not run on the
 old code; the script fails there and passes now.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

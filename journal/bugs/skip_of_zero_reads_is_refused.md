@@ -9,3 +9,6 @@ Found by a tester (a model), area `everyday`, as a regression since 0.4.0.
 **Fix.** They exclude 0.
 
 **Test.** `ProfileEvaluationTest.SkippingNoReadIsNoReadLimit`, which was not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -24,3 +24,6 @@ reading the other listed options I found none that depends on the cuts beyond wh
 `VouchesForNothingElse` in `profile_evaluation_test.cc` (not run on the old code), and new cases of
 `test_read_limit_beyond_every_sample_is_refused` and `test_aligner_accepts_its_command_for_gzip_files`. I saw the new
 cases fail with the programs of 0.4.0.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

@@ -11,3 +11,6 @@ capabilities.
 
 **Test.** `test_unsupported_state_is_refused_by_name[private_proc_file]`. I did not see it fail for this reason on the
 old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.

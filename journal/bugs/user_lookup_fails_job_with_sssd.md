@@ -9,3 +9,6 @@ Found by a tester (a model), area `everyday`, as a regression since 0.4.0.
 **Fix.** It has those of SSSD, systemd, nscd and NIS.
 
 **Test.** `TaskFileLogTest.OmitsTheCachesOfNameServices`, which was not run on the old code.
+
+**Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
+the old code failed.
