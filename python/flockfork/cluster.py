@@ -26,6 +26,7 @@ from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_CALLING_THREAD, FF_FORK_CANCELLABLE, FF_FORK_ELASTIC
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
+from ._temporary_directory import forget_missing_temporary_directory
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
 
@@ -95,7 +96,7 @@ class Cluster:
         # A closed handle means success, whereas the exit status can still tell of an exception.
         if sys.is_finalizing():
             return
-        if self._has_joined and self._has_read_result and self.handle:
+        if self._has_read_result and self.handle:
             _deferred_handles.append(self.handle)
             if len(_deferred_handles) > _MAX_DEFERRED_HANDLE_COUNT:
                 _close_handle(_deferred_handles.popleft())
@@ -345,6 +346,7 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
 def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook]) -> None:
     try:
         install_import_guard()
+        forget_missing_temporary_directory()
         prepare_clone()
         run_fork_hooks(fork_hooks)
         for hook in _clone_hooks:

@@ -287,6 +287,14 @@ def compute_result():
             cluster.commit_result(b"answer")
     print(cluster.fork_id, cluster.read_result(1).decode())
     return cluster
+def read_result_without_join():
+    cluster = flockfork.fork(1, timeout=60)
+    if cluster.is_clone:
+        with cluster:
+            cluster.commit_result(b"answer")
+            cluster.send_message(0, b"committed")
+    print(cluster.fork_id, cluster.read_result(cluster.receive_message()[0]).decode())
+read_result_without_join()
 compute_result()
 cluster = compute_result()
 sys.exit(int(sys.argv[1]))
@@ -303,8 +311,8 @@ def test_results_are_collected_only_if_the_python_parent_succeeds(shared_pool):
         return [fork["members"][0]["result"]["is_collected"] for fork in forks]
 
     failed_ids, succeeded_ids = run_parent(1), run_parent(0)
-    wait_until(lambda: list_collection_flags(succeeded_ids) == [True, True])
-    assert list_collection_flags(failed_ids) == [False, False]
+    wait_until(lambda: list_collection_flags(succeeded_ids) == [True] * 3)
+    assert list_collection_flags(failed_ids) == [False] * 3
 
 
 def test_compressed_result_is_restored_on_a_disk_that_is_smaller_than_the_result(create_pool):
