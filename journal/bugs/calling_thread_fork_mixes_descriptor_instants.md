@@ -26,6 +26,13 @@ Under a tracer, a parent whose file offset changes during the capture is refused
 **Attempt for Python's `map`**, which has that flag. One version traced every threaded parent, and stopped it at `fork(2)` if
 it had a readable file. That fixed `calling_thread_fork_misses_newly_opened_file.sh`. It was undone, because tracing shortens
 writes (`child_exit_during_python_map_shortens_write.md`), and because of `traced_parent_with_reading_thread_is_refused.sh`
-and `python_map_shortens_transfers_with_flags.sh`. The script is an expected failure with that flag.
+and `python_map_shortens_transfers_with_flags.sh`.
 
-One fix is left to try: without a stop, detach each file whose offset has changed since the request.
+**Fix for Python's `map`.** The daemon reads the parent's offsets before the `fork(2)` and after the capture, without a stop. A file
+whose offset has moved is served, at an offset where each `read` fails with `EINVAL`. Detaching it would also have failed the items
+that seek first or use `pread`, which were right. The cost is two reads of `fdinfo` for each descriptor of a threaded parent.
+`tests/state/moved_offset.c` and `test_offset_that_the_parent_moves_during_the_capture_needs_a_seek` failed on the old code.
+
+**Open.** Two samples miss an offset that moves back, and a file that is opened, read and closed between them
+(`calling_thread_fork_misses_briefly_opened_file.sh`). The latter looks like a file that a child handler has opened and positioned, which must
+work. A fork after a daemon's restart has the offsets that the retained process saw at its start, just after the `fork(2)`.

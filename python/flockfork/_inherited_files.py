@@ -24,6 +24,7 @@ _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {
     "gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile", "compression.zstd": "ZstdFile"
 }
+_UNKNOWN_OFFSET = (1 << 63) - 1  # From src/checkpoint/files/file_offsets.h.
 # A file can be closed or unseekable, or can wrap an object of any class.
 _ignore_errors = contextlib.suppress(Exception)
 
@@ -124,7 +125,8 @@ class InheritedFiles:
                     continue
                 offset = None
                 with _ignore_errors:
-                    offset = buffer.tell() if has_descriptor else None
+                    if has_descriptor and buffer.raw.tell() != _UNKNOWN_OFFSET:
+                        offset = buffer.tell()
                 states.append((buffer, buffer.raw, offset))
                 _reset_buffer(buffer, io.BytesIO())  # Receives the parent's pending text.
         for text_file in self._text_files:

@@ -3,12 +3,14 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/inherited_memory.h"
 #include "base/page.h"
 #include "base/peer_identity.h"
 #include "base/time.h"
+#include "checkpoint/files/file_offsets.h"
 
 namespace flockfork {
 
@@ -16,6 +18,8 @@ struct CaptureRequest {
   int connection_fd = -1;  // A blocking socket whose peer runs RunCheckpointAgent. Not owned.
   PeerIdentity guest;
   pid_t parent_pid = 0;  // With FF_FORK_CALLING_THREAD, the process whose child the guest is.
+  // Those of that process before its fork(2), if it has other threads and they are not paused.
+  std::optional<FileOffsets> parent_offsets;
   std::vector<AddressRange> scratch_ranges;  // As the guest sent them: unsorted and unaligned.
   std::vector<AddressRange> prefetch_ranges;
   TimePoint deadline;

@@ -522,6 +522,45 @@ def test_partly_read_files_continue_at_their_positions(run_script):
     """)
 
 
+def test_offset_that_the_parent_moves_during_the_capture_needs_a_seek(run_script):
+    run_script("""
+        import pathlib
+        pathlib.Path("input").write_bytes(b"a" * 8192 + b"b" * 99999)
+        file = open("input", "rb", buffering=8192)
+        file.peek()
+        def wait_for_moved_offset():
+            while file.raw.tell() == 8192:
+                time.sleep(0.01)
+        def read_from_start(size):
+            with raises(OSError, match="Invalid argument"):
+                file.read(size)
+            return file.seek(0), file.read(size)
+        start_thread(threading.Event().wait)
+        os.register_at_fork(
+            after_in_parent=lambda: file.raw.read(8192), after_in_child=wait_for_moved_offset)
+        assert map_items(read_from_start, [1]) == [(0, b"a")]
+    """)
+
+
+def test_tempfile_works_on_a_host_that_lacks_tmpdir(run_script):
+    run_script("""
+        import tempfile
+        def get_directory(_):
+            with tempfile.NamedTemporaryFile() as file:
+                return os.path.dirname(file.name)
+        path = os.environ["TMPDIR"] = os.path.abspath("temporary")
+        os.mkdir(path)
+        tempfile.tempdir = None
+        assert [get_directory(0)] == map_items(get_directory, [0]) == [path]
+        os.rmdir(path)  # The hosts of the pool share one file system.
+        assert map_items(get_directory, [0]) == ["/tmp"]
+        assert tempfile.tempdir == path
+        tempfile.tempdir = os.path.abspath("chosen_by_program")
+        with raises(FileNotFoundError):
+            map_items(get_directory, [0])
+    """)
+
+
 def test_repeat_map_finds_the_containers_of_the_parent_unchanged(run_script, pool):
     run_script("""
         import gc, socket

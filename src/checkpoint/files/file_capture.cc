@@ -176,6 +176,7 @@ bool FileCapture::IsStandardOutput(const GuestFile& file) const {
 
 absl::Status FileCapture::ListFiles() {
   FF_ASSIGN_OR_RETURN(files_, ListGuestFiles(guest_.pid));
+  if (initial_parent_offsets_.has_value()) current_parent_offsets_ = ReadFileOffsets(parent_pid_);
   for (const GuestFile& file : files_) {
     if (!HasContents(file) || IsStandardOutput(file)) continue;
     FF_ASSIGN_OR_RETURN(source_files_[&file], SourceFile::Open(file.fd.Get(), file.path));
@@ -194,6 +195,10 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
       return DetachFile(file, description);
     }
     description.set_status_flags((file.flags & ~O_ACCMODE) | O_RDONLY);
+  }
+  if (initial_parent_offsets_.has_value() &&
+      HasParentMovedOffset(file, *initial_parent_offsets_, current_parent_offsets_)) {
+    description.set_offset(kUnknownFileOffset);
   }
   if (index.has_value()) {
     description.set_memory_file_index(*index);
@@ -214,7 +219,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
       source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
   regular_file.set_path(file.path);
-  regular_file.set_is_always_served(is_volatile ||
+  regular_file.set_is_always_served(is_volatile || description.offset() == kUnknownFileOffset ||
                                     GetFileSystemKind(file.fd.Get()) == FileSystemKind::kInMemory);
   FF_ASSIGN_OR_RETURN(*regular_file.mutable_identity(), GetFileIdentity(file.fd.Get()));
   regular_file.set_modification_time_ns(ToNanoseconds(file.status.st_mtim));
@@ -278,7 +283,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
   } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file) ||
-             (is_capture_child_ && IsThreadProcFile(file))) {
+             (parent_pid_ != 0 && IsThreadProcFile(file))) {
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   } else if (IsHostPath(file) && !IsUnreadableInput(file)) {
     description.set_host_path(file.path);

@@ -24,7 +24,8 @@ class FileCapture {
         detaches_descriptors_(request.detaches_descriptors),
         detaches_shared_state_(request.detaches_shared_state),
         stdout_is_result_(request.stdout_is_result),
-        is_capture_child_(request.parent_pid != 0),
+        parent_pid_(request.parent_pid),
+        initial_parent_offsets_(request.parent_offsets),
         memory_files_(memory_files),
         copier_(copier),
         image_(image) {}
@@ -54,7 +55,9 @@ class FileCapture {
   bool detaches_descriptors_;
   bool detaches_shared_state_;
   bool stdout_is_result_;
-  bool is_capture_child_;  // Its clones have none of the parent's thread IDs.
+  pid_t parent_pid_;  // Unless it is 0, the clones have none of the parent's thread IDs.
+  std::optional<FileOffsets> initial_parent_offsets_;
+  FileOffsets current_parent_offsets_;
   MemoryFileTable& memory_files_;
   PauseCopier& copier_;
   FrozenImage& image_;

@@ -91,7 +91,10 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t
     : query_address_(query_address), detaches_descriptors_(detaches_descriptors) {
   if (FindField(ReadProcFile(parent.pid, "status").value_or(""), "Threads") == "1") return;
   // The kernel queues ignored signals for a traced thread, and they can interrupt other threads.
-  if (!NeedsStop(parent.pid, detaches_descriptors)) return;
+  if (!NeedsStop(parent.pid, detaches_descriptors)) {
+    initial_offsets_ = ReadFileOffsets(parent.pid);
+    return;
+  }
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
     RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });

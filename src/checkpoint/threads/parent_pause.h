@@ -22,6 +22,9 @@ class ParentPause {
   ParentPause(const ParentPause&) = delete;
   ~ParentPause() { ResumeThreads().IgnoreError(); }
 
+  // Has a value if the parent has other threads that continue during the capture.
+  const std::optional<FileOffsets>& GetInitialOffsets() const { return initial_offsets_; }
+
   // Fails if the threads should have been stopped and were not.
   absl::Status ResumeThreads();
 
@@ -30,6 +33,7 @@ class ParentPause {
 
   const uint64_t query_address_;
   const bool detaches_descriptors_;
+  std::optional<FileOffsets> initial_offsets_;
   absl::Notification may_fork_;
   absl::Notification may_resume_;
   absl::Status status_;

@@ -183,7 +183,10 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
                          .prefetch_ranges = request_.prefetch_ranges,
                          .deadline = deadline_,
                          .trusts_file_timestamps = context_.config.trusts_file_timestamps};
-  if (captures_child) request.parent_pid = guest_.pid;
+  if (captures_child) {
+    request.parent_pid = guest_.pid;
+    request.parent_offsets = parent_pause->GetInitialOffsets();
+  }
   request.detaches_descriptors =
       (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
   request.detaches_shared_state = request.detaches_descriptors && captures_child;
