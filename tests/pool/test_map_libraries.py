@@ -92,3 +92,44 @@ __attribute__((constructor)) void initialize_allocator(void) {
     job = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS)
     job.run_map(shared_pool)
     assert job.output_path.read_text() == "".join(READS[0])
+
+
+def test_allocator_can_read_a_pipe_while_another_thread_forks(shared_pool, tmp_path):
+    """As tcmalloc does through libunwind, with a lock that the forking thread needs."""
+    source = """#include <fcntl.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <time.h>
+#include <unistd.h>
+void* __libc_calloc(size_t count, size_t size);
+_Thread_local int is_at_fork_point;
+int pipe_fds[2], wait_count;
+sem_t may_read, has_read;
+void* read_pipe(void* unused) {
+  for (char byte;; sem_post(&has_read)) {
+    while (sem_wait(&may_read) != 0) {}
+    read(pipe_fds[0], &byte, 0);
+  }
+}
+void* calloc(size_t count, size_t size) {
+  if (is_at_fork_point) {
+    ++wait_count;
+    sem_post(&may_read);
+    if (sem_timedwait(&has_read, &(struct timespec){time(NULL) + 60}) != 0) _exit(3);
+  }
+  return __libc_calloc(count, size);
+}
+int main(int argc, char** argv) {
+  const int fd = open(argv[1], O_RDONLY);
+  pipe(pipe_fds);
+  sem_init(&may_read, 0, 0);
+  sem_init(&has_read, 0, 0);
+  pthread_create(&(pthread_t){0}, NULL, read_pipe, NULL);
+  is_at_fork_point = 1;
+  for (char byte; read(fd, &byte, 1) == 1; is_at_fork_point = 0) write(1, &byte, 1);
+  _exit(wait_count == 0);
+}"""
+    compile_source(tmp_path, source, "-o", "program")
+    job = MapJob(tmp_path, ["./program", "{}"], READS)
+    job.run_map(shared_pool, "--fork-at", "read")
+    assert job.output_path.read_text() == "".join(READS[0])
