@@ -346,3 +346,34 @@ exec(compile("type('A', (), dict(__del__=lambda self: 1 / 0))()", "index/a.py", 
 def test_getcwd_fails_in_a_directory_that_the_task_has_deleted(shared_pool, tmp_path):
     statement = "assert os.system('cd $(mktemp -dp .); rmdir $PWD && ! /bin/pwd -P') == 0"
     MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:2],)).run_map(shared_pool)
+
+
+def test_invalid_pointer_gives_efault(shared_pool, tmp_path):
+    """The second path runs into an inaccessible page. The numbers are open, creat, openat and
+    openat2."""
+    script = """import ctypes, errno, mmap, sys
+libc = ctypes.CDLL(None, use_errno=True)
+memory = mmap.mmap(-1, 8192)
+memory[:] = b"a" * 8192
+address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+libc.mprotect(ctypes.c_void_p(address + 4096), 4096, 0)
+def check_calls():
+    for path in map(ctypes.c_void_p, [8, address + 4090]):
+        strings = (ctypes.c_void_p * 2)(path)
+        for name, *arguments in [
+            ("syscall", 2, path, 0), ("syscall", 85, path, 0), ("syscall", 257, -100, path, 0),
+            ("syscall", 437, -100, path, bytes(24), 24), ("syscall", 437, -100, b".", path, 24),
+            ("open", path, 0), ("openat", -100, path, 1), ("creat", path, 0), ("mkdir", path, 0),
+            ("rename", path, path), ("unlink", path), ("chdir", path), ("access", path, 0),
+            ("stat", path, bytes(256)), ("lstat", path, bytes(256)), ("execve", path, None, None),
+            ("execve", b"/bin/true", strings, None), ("execve", b"/bin/true", None, path),
+        ]:
+            assert getattr(libc, name)(*arguments) == -1, (name, arguments)
+            assert ctypes.get_errno() == errno.EFAULT, (name, arguments)
+check_calls()
+text = open(sys.argv[1]).read()
+check_calls()
+print(text, end="")"""
+    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], (READS[0][:2],))
+    job.run_map(shared_pool, "--max-attempts=1")
+    assert job.read_output_lines() == job.run_standalone()

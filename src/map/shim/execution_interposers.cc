@@ -5,6 +5,7 @@
 #include <cstdarg>
 
 #include "base/next_definition.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -32,7 +33,10 @@ namespace {
 std::optional<TracerCall> InterceptExecute(const char*& file, bool searches_path,
                                            Strings& arguments, Strings& environment) {
   std::optional<TracerCall> call;
-  if (file == nullptr) return call;
+  if (!IsReadableString(file) || !IsReadableStringArray(arguments) ||
+      !IsReadableStringArray(environment)) {
+    return call;
+  }
   CallShim([&](Shim& shim) {
     call = shim.InterceptExecute(file, searches_path, arguments, environment);
   });

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "map/shim/call_restart.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/shim_thread.h"
 #include "map/shim/symbol_export.h"
@@ -51,7 +52,7 @@ namespace {
 
 std::optional<int> InterceptOpen(int directory_fd, const char* path, int flags) {
   std::optional<int> fd;
-  if (path != nullptr) {
+  if (!is_inside_shim && IsReadableString(path)) {
     CallShim([&](Shim& shim) { fd = shim.InterceptOpen(directory_fd, path, flags); });
   }
   return fd;

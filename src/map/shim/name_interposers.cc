@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "map/shim/call_restart.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -44,7 +45,7 @@ int InterposeRename(const char* path, const char* new_path) {
 }
 
 int InterposeMakeDirectoryAt(int directory_fd, const char* path, mode_t mode) {
-  if (path != nullptr)
+  if (IsReadableString(path))
     CallShim([=](Shim& shim) { shim.InterceptMakeDirectory(directory_fd, path); });
   return CallWithRestart(
       [=] { return static_cast<int>(syscall(SYS_mkdirat, directory_fd, path, mode)); });

@@ -9,6 +9,7 @@
 
 #include "base/procfs.h"
 #include "base/time.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -87,6 +88,10 @@ int InterposeControlSegment(int segment_id, int command, shmid_ds* attributes) {
     return ControlSegment(segment_id, command, attributes);
   }
   if (command == IPC_STAT) {
+    if (!IsReadableMemory(attributes, sizeof *attributes)) {
+      errno = EFAULT;
+      return -1;
+    }
     *attributes = segments.attributes_by_id.at(segment_id);
     attributes->shm_nattch = 1;
   }

@@ -14,6 +14,7 @@
 #include "map/shim/descriptors.h"
 #include "map/shim/executed_program.h"
 #include "map/shim/guest_mutex.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim_thread.h"
 #include "map/shim/worker_channel.h"
 #include "map/shim_config.h"
@@ -118,7 +119,7 @@ void CallShim(Function function) {
 }
 
 inline void InterceptFileAccess(FileAccess access, int directory_fd, const char* path) {
-  if (path != nullptr)
+  if (IsReadableString(path))
     CallShim([=](Shim& shim) { shim.InterceptAccess(access, directory_fd, path); });
 }
 

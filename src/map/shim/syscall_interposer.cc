@@ -8,6 +8,7 @@
 #include "base/next_definition.h"
 #include "map/shim/call_restart.h"
 #include "map/shim/failed_lookup.h"
+#include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
 
@@ -27,7 +28,7 @@ template <typename Call>
 Word OpenFile(Word directory_argument, Word path_argument, Word flags, Call call) {
   const auto directory_fd = static_cast<int>(directory_argument);
   const char* const path = ConvertToPath(path_argument);
-  if (path == nullptr) return call();
+  if (!IsReadableString(path)) return call();
   std::optional<int> fd;
   // Allocators open these files by syscall(2) because they cannot allocate yet.
   if (const std::string_view text = path;
@@ -71,7 +72,7 @@ Word InterposeSyscall(Word number, Word first, Word second, Word third, Word fou
       return OpenFile(first, second, third, call);
     case SYS_openat2: {
       const auto* const how = reinterpret_cast<const open_how*>(third);
-      if (how == nullptr || (how->resolve & RESOLVE_IN_ROOT) != 0) break;
+      if (!IsReadableMemory(how, sizeof *how) || (how->resolve & RESOLVE_IN_ROOT) != 0) break;
       return OpenFile(first, second, static_cast<Word>(how->flags), call);
     }
     case SYS_stat:
