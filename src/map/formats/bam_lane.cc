@@ -32,11 +32,12 @@ class BamLane : public StreamLane {
                                    const std::stop_token& stop_token) override {
     // The first read starts the encoder, so that later lanes hold no process.
     if (const UniqueFd write_end = std::move(write_end_); write_end.IsValid()) {
+      FF_RETURN_IF_ERROR(bam_lane_->CheckUnchanged());
       FF_RETURN_IF_ERROR(encoder_.StartEncoder(request_, std::move(file_), write_end.Get()));
     }
     FF_ASSIGN_OR_RETURN(const size_t byte_count, StreamLane::ReadBytes(buffer, stop_token));
     if (byte_count == 0) {
-      exit_status_.Update(bam_lane_->ReadRange(0, {}).status());  // Fails if the file has changed.
+      exit_status_.Update(bam_lane_->CheckUnchanged());
       exit_status_.Update(encoder_.WaitForExit());
     }
     FF_RETURN_IF_ERROR(exit_status_);
@@ -69,7 +70,8 @@ MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t i
 bool IsBamFile(const std::string& path) {
   constexpr std::array kBgzfMagic{'\x1f', '\x8b', '\x08', '\x04'};
   std::array<char, kBgzfMagic.size()> magic{};
-  const absl::StatusOr<std::unique_ptr<LaneFile>> lane = OpenRegularLane(path);
+  const absl::StatusOr<std::unique_ptr<LaneFile>> lane =
+      OpenRegularLane(path, /*detects_mapped_writes=*/false);
   return lane.ok() && (*lane)->ReadRange(0, magic).ok() && magic == kBgzfMagic &&
          LaneDecoder(**lane).ReadText().value_or("").starts_with("BAM\1");
 }

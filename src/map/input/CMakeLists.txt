@@ -1,4 +1,6 @@
 flockfork_list_sources(input_sources input_test_sources)
+# The shim links this library, and so must not get the dependencies of ff_checkpoint.
+list(APPEND input_sources ${PROJECT_SOURCE_DIR}/src/checkpoint/files/file_writers.cc)
 flockfork_add_library(map_input
   SOURCES ${input_sources} LIBRARIES ff_base PkgConfig::archive PkgConfig::isal)
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/file_io.h"
+#include "map/input/checked_file_reader.h"
 #include "map/input/lane_paths.h"
 #include "map/input/stream_lane.h"
 
@@ -16,26 +17,40 @@ namespace {
 
 class RegularLane : public LaneFile {
  public:
-  RegularLane(std::string path, UniqueFd fd, const struct stat& status)
-      : LaneFile(std::move(path)), fd_(std::move(fd)), initial_status_(status) {}
+  RegularLane(std::string path, UniqueFd fd, const struct stat& status, bool detects_mapped_writes)
+      : LaneFile(std::move(path)), fd_(std::move(fd)), initial_status_(status) {
+    if (detects_mapped_writes) reader_.emplace(fd_.Get(), status.st_size);
+  }
 
   std::optional<uint64_t> GetSize() const override { return initial_status_.st_size; }
 
   absl::StatusOr<size_t> ReadRange(uint64_t offset, std::span<char> buffer) const override {
     FF_ASSIGN_OR_RETURN(const size_t byte_count,
-                        ReadFullyAt(fd_.Get(), offset, std::as_writable_bytes(buffer)));
+                        reader_.has_value()
+                            ? reader_->ReadRange(offset, buffer)
+                            : ReadFullyAt(fd_.Get(), offset, std::as_writable_bytes(buffer)));
+    FF_RETURN_IF_ERROR(CheckFileStatus());
+    return byte_count;
+  }
+
+  absl::Status CheckUnchanged() const override {
+    if (reader_.has_value()) FF_RETURN_IF_ERROR(reader_->CheckAllBlocks());
+    return CheckFileStatus();
+  }
+
+ private:
+  absl::Status CheckFileStatus() const {
     struct stat status {};
     if (fstat(fd_.Get(), &status) != 0) return MakeErrnoError("fstat failed");
     // The change time is not compared: a rename or a chmod updates it and keeps the contents.
     if (status.st_size != initial_status_.st_size ||
         status.st_mtim.tv_sec != initial_status_.st_mtim.tv_sec ||
         status.st_mtim.tv_nsec != initial_status_.st_mtim.tv_nsec) {
-      return absl::AbortedError("the file was modified while flockfork map was reading it");
+      return MakeModifiedFileError();
     }
-    return byte_count;
+    return absl::OkStatus();
   }
 
- private:
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer, const std::stop_token&) override {
     FF_ASSIGN_OR_RETURN(const size_t byte_count, ReadRange(offset_, buffer));
     offset_ += byte_count;
@@ -44,6 +59,7 @@ class RegularLane : public LaneFile {
 
   UniqueFd fd_;
   struct stat initial_status_;
+  std::optional<CheckedFileReader> reader_;
   uint64_t offset_ = 0;
 };
 
@@ -95,7 +111,8 @@ absl::StatusOr<SharedBytes> LaneFile::ReadChunk(const std::stop_token& stop_toke
   return SharedBytes{{buffer->data(), total_bytes}, buffer};
 }
 
-absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& path) {
+absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& path,
+                                                          bool detects_mapped_writes) {
   UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat status {};
   if (!fd.IsValid() || fstat(fd.Get(), &status) != 0) {
@@ -107,7 +124,7 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& pat
                         S_ISDIR(status.st_mode) ? "directory" : "device"));
   }
   posix_fadvise(fd.Get(), 0, 0, POSIX_FADV_SEQUENTIAL);
-  return std::make_unique<RegularLane>(path, std::move(fd), status);
+  return std::make_unique<RegularLane>(path, std::move(fd), status, detects_mapped_writes);
 }
 
 absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs) {

@@ -23,6 +23,10 @@ class LaneFile {
     return absl::UnimplementedError("a stream has no offsets");
   }
 
+  // For a lane that another process reads: call it before and after that. Fails if the file has
+  // changed.
+  virtual absl::Status CheckUnchanged() const { return absl::OkStatus(); }
+
   // Returns std::nullopt for a stream.
   virtual std::optional<uint64_t> GetSize() const = 0;
   const std::string& GetPath() const { return path_; }
@@ -37,8 +41,10 @@ class LaneFile {
 
 using LaneFiles = std::vector<std::unique_ptr<LaneFile>>;
 
-// Reads fail once the file has been modified.
-absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& path);
+// Reads fail once the file has been modified. Without `detects_mapped_writes`, which can make the
+// first read slow, only its size and modification time show that.
+absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& path,
+                                                          bool detects_mapped_writes = true);
 
 // Opens the lanes of each `--input` value. The streams of two inputs refer to each other, so none
 // may be destroyed while another is being read.

@@ -1,7 +1,9 @@
 #include "map/input/task_cutter.h"
 
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -230,6 +232,31 @@ TEST_F(TaskCutterTest, RejectsFileThatChangesAfterOpen) {
   files_.back().AppendBytes(">b\n");
   pipe.write_end = UniqueFd();
   EXPECT_THAT(cutter->CutTask({}).status().ToString(), HasSubstr("was modified"));
+}
+
+TEST_F(TaskCutterTest, RejectsFileThatChangesThroughDirtyPage) {
+  const UniqueFd memory_file(memfd_create("reads", MFD_CLOEXEC));
+  for (const std::string& path :
+       {CreateFile(""), absl::StrCat("/proc/self/fd/", memory_file.Get())}) {
+    SCOPED_TRACE(path);
+    std::string text(100'000, 'A');
+    std::ofstream(path) << text;
+    const UniqueFd fd(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    void* const address =
+        mmap(nullptr, text.size(), PROT_READ | PROT_WRITE, MAP_SHARED, fd.Get(), 0);
+    ASSERT_NE(address, MAP_FAILED);
+    volatile char& last_byte = static_cast<char*>(address)[text.size() - 1];
+    last_byte = text.back() = 'C';
+    const timespec times[2] = {};  // The next write differs even within one tick of the clock.
+    ASSERT_EQ(futimens(fd.Get(), times), 0);
+    const auto lane = GetValue(OpenRegularLane(path));
+    std::string buffer(text.size(), '\0');
+    buffer.resize(GetValue(lane->ReadRange(1, buffer)));
+    EXPECT_EQ(buffer, text.substr(1));
+    last_byte = 'G';
+    EXPECT_THAT(lane->ReadRange(1, buffer).status().ToString(), HasSubstr("was modified"));
+    munmap(address, text.size());
+  }
 }
 
 TEST_F(TaskCutterTest, NeverSplitsAnExistingPath) {
