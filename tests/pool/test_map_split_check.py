@@ -529,6 +529,27 @@ def test_deduplication_by_name_needs_unique_names(shared_pool, tmp_path, record)
     assert job.read_output_lines() == job.run_standalone()
 
 
+@pytest.mark.parametrize(
+    "second_mate, key, other_key",
+    [("2:N:0 x\nACGT", "header", "name $0"), ("1:N:0 x\nTTGA", "name $0", "header")],
+)
+def test_concatenated_mates_are_no_duplicates_if_the_program_tells_them_apart(
+    shared_pool, tmp_path, second_mate, key, other_key
+):
+    def create_job(key, records):
+        script = f"/^>/ {{ header = $0; name = $1; next }} !seen[{key}]++"
+        return MapJob(tmp_path, ["awk", script, "{}"], (records,))
+
+    mates = ["1:N:0 x\nACGT", second_mate]
+    records = [f">read{index} {mate}\n" for mate in mates for index in range(4000)]
+    assert_refusal(shared_pool, create_job(other_key, records), SPLIT_REFUSAL, '"read0"')
+    job = create_job(key, [*records, records[3500]])
+    assert_refusal(shared_pool, job, SPLIT_REFUSAL, '"read3500"')
+    job = create_job(key, records)
+    job.run_map(shared_pool)
+    assert job.read_output_lines() == job.run_standalone()
+
+
 def test_repeated_names_are_accepted_for_other_programs(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["awk", "/read/", "{}"], (generate_short_records(4000)[0] * 2,))
     job.run_map(shared_pool)
