@@ -22,8 +22,4 @@ A tester (a model) found two regressions, since `stat` and `chdir` did not find 
 In `getcwd_in_deleted_directory_names_another`, a task's own deleted directory got the fork point's path. The inode is now compared too:
 `test_getcwd_fails_in_a_directory_that_the_task_has_deleted`.
 
-Still open, from the same tester: `find_in_missing_working_directory_is_empty`. Its listing of `..` is now compared, as a case of the first
-test, which was seen to fail before. Logging `fdopendir` of the missing directory was built too, and changed nothing for `find .`, probably
-because its `open` already fails.
-
-One fix is left to try: count that `open`, without refusing programs that open `.` only to return there.
+`find_in_missing_working_directory_is_empty.md` has the remainder.

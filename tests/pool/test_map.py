@@ -106,13 +106,53 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
     assert job.read_output_lines() == ["@read0/1", "@read0/2", f"{tmp_path}/private/sample"]
 
 
-@pytest.mark.parametrize("call", ["glob.glob('*')", "glob.glob('../*')"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "glob.glob('*')",
+        "glob.glob('../*')",
+        "os.system('find .')",
+        "os.system('du ..')",
+        "os.system('find ../..')",
+        "os.system('find ../sample')",
+        "os.system('cd $PWD && ls')",
+        "os.system('find $(/bin/pwd -P)')",
+        "os.system('find $(/bin/pwd -P)/')",
+        "os.system('tar -c . >/dev/null')",
+    ],
+)
 def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd, call):
     job = create_job_in_private_directory(tmp_path, call)
     job.command[2] = '"$0" -c "$1" {1} {2}'
     with pytest.raises(subprocess.CalledProcessError):
         run_map_on_private_file_system(shared_pool, job)
-    assert "looks for files in the directory ." in capfd.readouterr().err
+    directory = tmp_path if "pwd" in call else "."
+    assert f"looks for files in the directory {directory}" in capfd.readouterr().err
+
+
+def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool, tmp_path):
+    script = "d=$(mktemp -d); mkdir -p $d/a/b; find $d -name b -printf %f; rm -r $d"
+    job = create_job_in_private_directory(tmp_path, f"print(os.popen('{script}').read())")
+    run_map_on_private_file_system(shared_pool, job)
+    assert job.read_output_lines()[-1] == "b"
+
+
+def test_task_can_delete_its_temporary_working_directory(shared_pool, tmp_path):
+    """pwd then lists "..", which is not that of the fork point."""
+    statement = "assert os.system('cd $(mktemp -d); rmdir $PWD && ! /bin/pwd -P') == 0"
+    job = create_job_in_private_directory(tmp_path, statement)
+    run_map_on_private_file_system(shared_pool, job)
+    assert job.read_output_lines() == ["@read0/1", "@read0/2"]
+
+
+def test_chdir_to_a_directory_of_the_parent_only_fails_the_job(shared_pool, tmp_path, capfd):
+    job = create_job_in_private_directory(tmp_path, "os.system('cd filters && ls')")
+    (job.directory / "filters").mkdir()
+    (job.directory / "filters" / "regions.bed").touch()
+    time.sleep(0.05)  # File times advance once per tick, and the directory must precede the job.
+    with pytest.raises(subprocess.CalledProcessError):
+        run_map_on_private_file_system(shared_pool, job)
+    assert "filters after the fork point, and that directory is missing" in capfd.readouterr().err
 
 
 def test_python_gets_an_error_for_a_missing_working_directory(shared_pool, tmp_path, capfd):

@@ -63,6 +63,8 @@ void LogListing(int directory_fd, const char* path) {
     if (!shim.IsInTask() || path == nullptr || std::string_view(path) == "/dev/fd") return;
     const std::string absolute_path = GetAbsolutePath(directory_fd, path);
     if (absolute_path.empty() || IsSystemFileOfTask(absolute_path + "/")) return;
+    // The path is relative to a directory that the task itself has deleted.
+    if (!absolute_path.starts_with('/') && !IsMissingWorkingDirectory(".")) return;
     shim.InterceptAccess(
         IsCalledByPythonImport() ? FileAccess::kImportListing : FileAccess::kListing, directory_fd,
         path);
@@ -170,7 +172,14 @@ DIR* InterposeOpenDirectory(const char* path) {
 }
 
 DIR* InterposeAdoptDirectory(int fd) {
-  LogListing(fd, ".");
+  bool is_missing_directory = false;  // Its descriptor has no path.
+  CallShim([&](Shim& shim) {
+    struct stat status {};
+    is_missing_directory = shim.IsInTask() && IsMissingWorkingDirectory(".") &&
+                           stat(".", &status) == 0 &&
+                           GetFileId(fd) == FileId{status.st_dev, status.st_ino};
+  });
+  LogListing(is_missing_directory ? AT_FDCWD : fd, ".");
   return AdoptDirectory(fd);
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/strip.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -129,6 +130,14 @@ std::optional<std::string> FindTaskWorkingDirectory() {
   std::string path(entry.path_length, '\0');
   return pread(fd.Get(), path.data(), path.size(), sizeof entry) > 0 ? std::optional(path)
                                                                      : std::nullopt;
+}
+
+bool IsMissingWorkingDirectory(const char* path) {
+  if (char byte = 0;
+      *path == '\0' || syscall(SYS_getcwd, &byte, sizeof byte) >= 0 || errno != ENOENT)
+    return false;
+  const std::optional<std::filesystem::path> directory = FindTaskWorkingDirectory();
+  return directory.has_value() && (*directory / path / "").lexically_normal() == *directory / "";
 }
 
 int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }

@@ -16,6 +16,10 @@ absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory);
 // Returns that `working_directory`, unless the caller has moved to another directory.
 std::optional<std::string> FindTaskWorkingDirectory();
 
+// Returns whether the caller is in the substitute for a working directory that its host lacks, and
+// `path` names that directory.
+bool IsMissingWorkingDirectory(const char* path);
+
 // Returns the time of CreateTaskFileLog in all those processes, by ReadFileClockNanoseconds, and
 // else 0.
 int64_t GetTaskStartNanoseconds();

@@ -67,12 +67,6 @@ std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path,
   return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
 }
 
-bool IsMissingWorkingDirectory(const char* path) {
-  char byte = 0;
-  return *path == '/' && syscall(SYS_getcwd, &byte, sizeof byte) < 0 && errno == ENOENT &&
-         FindTaskWorkingDirectory() == path;
-}
-
 // For the calls whose first arguments are a directory and a path.
 template <typename Function>
 int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
@@ -150,8 +144,12 @@ int InterposeLinkStat(const char* path, void* status) {
 int InterposeChangeDirectory(const char* path) {
   InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);
   const std::optional<UniqueFd> fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
-  if (!fd.has_value()) return static_cast<int>(syscall(SYS_chdir, path));
-  return fd->IsValid() ? fchdir(fd->Get()) : -1;
+  if (fd.has_value() && fd->IsValid()) return fchdir(fd->Get());
+  int64_t result = fd.has_value() ? -1 : syscall(SYS_chdir, path);
+  if (result != 0 && errno == ENOENT) {
+    CallShim([&](Shim& /*shim*/) { result = IsMissingWorkingDirectory(path) ? 0 : -1; });
+  }
+  return ReportLookup(result, AT_FDCWD, path, /*flags=*/0);
 }
 
 // On a host that lacks the working directory, a task is in a deleted one.

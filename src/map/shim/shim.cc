@@ -125,6 +125,12 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
         faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 &&
         (IsCalledByPythonTraceback() || IsImportedPythonFile(path)))
       return std::nullopt;
+    // find(1) opens a directory before fdopendir(3), and skips it after an error.
+    if (IsInTask() && (flags & (O_DIRECTORY | O_PATH | O_ACCMODE)) == O_DIRECTORY &&
+        (directory_fd == AT_FDCWD || *path == '/') &&
+        IsMissingWorkingDirectory(absl::StartsWith(path, "..") ? "." : path)) {
+      ExitIfFailed(LogFileAccess(FileAccess::kListing, AT_FDCWD, path));
+    }
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
   }
