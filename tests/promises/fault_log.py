@@ -1,7 +1,6 @@
 """Which of a history's faults concern a set of hosts during an interval."""
 
 import itertools
-import math
 from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
@@ -42,15 +41,30 @@ def has_kind(faults: Sequence[Event], *kinds: str) -> bool:
     return any(fault["action"] in (*kinds, EXTERNAL_KIND) for fault in faults)
 
 
-def measure_longest_outage(faults: Sequence[Event]) -> float:
-    """Returns the most seconds for which `faults`, each with one lease to reconnect, had no gap."""
-    longest_seconds, start_time, end_time = 0.0, 0.0, -math.inf
+def list_outages(faults: Sequence[Event], min_seconds: float) -> list[tuple[float, float]]:
+    """Returns the intervals of at least `min_seconds` in which `faults` had no gap.
+
+    Each fault is extended by one lease, for reconnecting.
+    """
+    intervals: list[tuple[float, float]] = []
     for fault in sorted(faults, key=lambda fault: float(fault["start_time"])):
-        if fault["action"] not in REACHABLE_HOST_KINDS:
-            start_time = fault["start_time"] if fault["start_time"] > end_time else start_time
-            end_time = max(end_time, fault["end_time"] + LEASE_SECONDS)
-            longest_seconds = max(longest_seconds, end_time - start_time)
-    return longest_seconds
+        if fault["action"] in REACHABLE_HOST_KINDS:
+            continue
+        start_time, end_time = fault["start_time"], fault["end_time"] + LEASE_SECONDS
+        if intervals and start_time <= intervals[-1][1]:
+            start_time, previous_end_time = intervals.pop()
+            end_time = max(end_time, previous_end_time)
+        intervals.append((start_time, end_time))
+    return [(first, last) for first, last in intervals if last - first >= min_seconds]
+
+
+def exclude_snapshot_kills(faults: Sequence[Event], parent_hosts: Collection[str]) -> list[Event]:
+    """Omits the killed snapshots of hosts other than `parent_hosts`, which serve other forks."""
+    return [
+        fault
+        for fault in faults
+        if fault["action"] != KILL_SNAPSHOTS_KIND or {ANY_HOST, fault["host"]} & {*parent_hosts}
+    ]
 
 
 def _find_outages(store_faults: Sequence[Event], stalls: Sequence[Event]) -> Iterator[Event]:

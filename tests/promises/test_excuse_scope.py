@@ -1,6 +1,7 @@
 """Pairs of histories: how long a fault excuses a failure, and which calls and hosts it covers."""
 
 import errno
+from functools import partial
 
 import pytest
 
@@ -211,3 +212,76 @@ def test_short_pause_neither_refuses_nor_supersedes_the_parent(error_number):
 def test_fault_that_ends_an_attempt_excuses_none_of_its_earlier_calls():
     calls = ([describe_event("send", 1, time, result=-errno.ECONNRESET)] for time in (49, 31))
     assert_boundary("check_errors", [*describe_fork(), describe_fault("a")], *calls)
+
+
+@pytest.mark.parametrize(
+    "excused, unexcused",
+    [
+        (describe_fault("a", "light-loss", (44, 46)), describe_fault("c", "light-loss", (44, 46))),
+        (
+            describe_fault("parent", "drop-multicast", (44, 46)),
+            describe_fault("b", "drop-multicast", (44, 46)),
+        ),
+        (describe_fault("b", "pause", (44, 46)), describe_fault("b", "pause", (31, 32))),
+    ],
+    ids=["unrelated host", "multicast of a sibling", "ended pause of a sibling"],
+)
+def test_message_is_lost_only_by_a_fault_of_its_hosts(excused, unexcused):
+    attempts = (describe_attempt(host, "succeeded") for host in "ab")
+    events = describe_fork(*map(describe_member, (1, 2), attempts))
+    events.append(describe_event("send", time=43, destination=1, digest="lost"))
+    events.append(describe_event("receive", 1, result=-errno.ETIMEDOUT, call_time=43))
+    assert_boundary("check_message_delivery", events, [excused], [unexcused])
+
+
+@pytest.mark.parametrize(
+    "error_number, describe_cause",
+    [
+        (errno.ETIMEDOUT, partial(describe_fault, action="light-loss")),
+        (errno.ETIMEDOUT, describe_fault),
+        (errno.EAGAIN, describe_fault),
+        (errno.EAGAIN, describe_drain),
+    ],
+)
+def test_only_fork_is_delayed_only_by_its_clone_hosts(error_number, describe_cause):
+    request = describe_job("job", clone_hosts=["a", "b"])[0]
+    events = [SETTINGS, request, *describe_call(), describe_outcome(error_number, 5)]
+    causes = ([describe_cause(host, times=(30, 40))] for host in "ac")
+    assert_boundary("check_fork_outcome", events, *causes)
+
+
+def test_ended_outage_and_a_later_fault_excuse_no_restart():
+    member = describe_member(1, describe_attempt("a", times=(30, 70)))
+    events = [SETTINGS | {"source_timeout_seconds": 8}, *describe_fork(member, max_attempts=3)]
+    faults = ([LONG_PAUSE, describe_fault("a", "isolate", (time, 70))] for time in (48, 65))
+    assert_boundary("check_restarts", events, *faults)
+
+
+def test_outage_of_etcd_loses_no_parent_that_has_recovered():
+    events = [*describe_fork(), describe_event("send", time=80, result=-errno.ESTALE)]
+    events += [describe_fault(store, times=(40, 50)) for store in ("store0", "store1")]
+    assert_boundary("check_errors", events, [describe_fault("parent", "pause")], [EARLY_PAUSE])
+
+
+@pytest.mark.parametrize("parent_fault", ["kill", "kill-snapshots"])
+def test_standby_needs_no_snapshot_of_its_own_host(parent_fault):
+    events = [*describe_fork(), STANDBY_INSPECTION, describe_fault("parent", parent_fault)]
+    faults = ([describe_fault("standby", kind)] for kind in ("kill", "kill-snapshots"))
+    assert_boundary("check_failure_has_cause", events, *faults)
+
+
+def test_killed_snapshots_of_another_host_excuse_no_overtaking():
+    events = [SETTINGS | FULL_POOL_SETTINGS]
+    events += describe_job("older", times=(0, 60)) + describe_job("newer", times=(40, 40))
+    faults = ([describe_fault(host, "kill-snapshots")] for host in ("submitter", "b"))
+    assert_boundary("check_queue_order", events, *faults)
+
+
+@pytest.mark.parametrize(
+    "kind, action",
+    [("commit", "kill-snapshots"), ("read_result", "kill-snapshots"), ("read_result", "fill-disk")],
+)
+def test_fault_that_spares_the_replicas_excuses_no_timeout(kind, action):
+    call = describe_event(kind, 1, result=-errno.ETIMEDOUT, call_time=40)
+    faults = ([describe_fault("c", name)] for name in ("kill", action))
+    assert_boundary("check_errors", [*describe_fork(), call, describe_fault("b")], *faults)

@@ -2,7 +2,7 @@
 
 from promises.fault_log import ANY_HOST, REACHABLE_HOST_KINDS
 from promises.history import Fork, parse_end_time, parse_time
-from promises.rules.excuses import list_draining_hosts
+from promises.rules.excuses import list_draining_hosts, list_parent_hosts
 
 
 def list_competing_forks(fork: Fork, end_time: float) -> list[tuple[float, float]]:
@@ -33,15 +33,24 @@ def get_min_host_capacity(fork: Fork) -> int:
     return 1 if "memory_limit_mib" in settings else int(settings.get("max_clone_count", 0))
 
 
+def list_delaying_hosts(fork: Fork, end_time: float) -> list[str]:
+    """Returns the hosts whose faults can delay `fork`. Any host can delay a fork ahead of it."""
+    if not fork.clone_hosts or list_competing_forks(fork, end_time):
+        return [ANY_HOST]
+    return [*list_parent_hosts(fork), *fork.clone_hosts]
+
+
 def may_lack_hosts(fork: Fork, end_time: float, start_time: float = 0) -> bool:
     """Whether a host can have refused `fork` or an older one, behind which it then waits."""
     history = fork.history
     start_time = max(start_time, fork.start_time)
     intervals = list_competing_forks(fork, end_time)
     counts = [sum(first <= time <= last for first, last in intervals) for time, _ in intervals]
+    hosts = {*list_delaying_hosts(fork, end_time)}
+    draining_hosts = list_draining_hosts(history, start_time, end_time)
     return bool(
-        history.faults.list_faults(start_time, end_time)
-        or list_draining_hosts(history, start_time, end_time)
+        history.faults.list_faults(start_time, end_time, hosts)
+        or any({ANY_HOST, name} & hosts for name in draining_hosts)
         or max(counts, default=0) >= get_min_host_capacity(fork)
     )
 

@@ -8,14 +8,17 @@ from promises.fault_log import (
     ANY_HOST,
     DAEMON_RESTART_KINDS,
     KILL_SNAPSHOTS_KIND,
+    REACHABLE_HOST_KINDS,
+    exclude_snapshot_kills,
     has_kind,
     is_overlapping,
-    measure_longest_outage,
+    list_outages,
 )
 from promises.history import QUEUE_TIMEOUT_PATTERN, Event, Fork
 from promises.rules.capacity import (
     get_min_host_capacity,
     list_competing_forks,
+    list_delaying_hosts,
     may_lack_hosts,
     may_lack_usable_hosts,
 )
@@ -25,6 +28,7 @@ from promises.rules.excuses import (
     has_external_cause,
     is_refused_by_drain,
     list_parent_faults,
+    list_parent_hosts,
     may_lose_parent,
 )
 
@@ -70,8 +74,8 @@ def _is_fork_error_permitted(fork: Fork, outcome: Event, has_expired: bool) -> b
         # A wait in the queue, or the transfers of other forks, can leave too little time.
         is_busy = len(list_competing_forks(fork, end_time)) >= get_min_host_capacity(fork) > 0
         has_waited = fork.history.settings and may_lack_hosts(fork, end_time, recent_time)
-        times = (recent_time, end_time)
-        is_delayed = faults.list_faults(*times) or faults.is_link_delayed(*times)
+        times, hosts = (recent_time, end_time), list_delaying_hosts(fork, end_time)
+        is_delayed = faults.list_faults(*times, hosts) or faults.is_link_delayed(*times, hosts)
         return has_expired and any((is_delayed, is_short, is_busy, has_waited))
     if outcome["result"] != -errno.EAGAIN:
         return False
@@ -132,7 +136,9 @@ def _has_remote_cause(fork: Fork, call: Event) -> bool:
         return bool(faults.list_faults(*times, [fork.parent_host, *hosts]))
     if call["result"] == -errno.ETIMEDOUT and kind in ("commit", "read_result"):
         # Another host replaces one replica's, and either replica serves a read.
-        return len({fault["host"] for fault in faults.list_faults(*times)}) > 1
+        host_faults = exclude_snapshot_kills(faults.list_faults(*times), list_parent_hosts(fork))
+        ignored_kinds = REACHABLE_HOST_KINDS if kind == "read_result" else ()
+        return len({f["host"] for f in host_faults if f["action"] not in ignored_kinds}) > 1
     if call["result"] == -errno.EHOSTDOWN and kind in ("task_output", "task_submit"):
         end_time = call["time"] + fork.history.slack_seconds
         return all(attempt.end_time < end_time for attempt in fork.attempts) and any(
@@ -148,7 +154,7 @@ def may_fail_parent_call(fork: Fork, call: Event) -> bool:
     faults = [f for f in list_parent_faults(fork, call["time"]) if is_overlapping(f, *times)]
     if call["kind"] in REPEATABLE_CALL_KINDS and not fork.call.get("is_nested"):
         has_other_fault = any(fault["action"] not in DAEMON_RESTART_KINDS for fault in faults)
-        return has_other_fault or measure_longest_outage(faults) >= DAEMON_WAIT_SECONDS
+        return has_other_fault or bool(list_outages(faults, DAEMON_WAIT_SECONDS))
     is_lost = (_may_lose_snapshot if fork.is_elastic else may_lose_parent)(fork, call["time"])
     return is_lost or bool(faults)
 

@@ -11,9 +11,10 @@ from promises.fault_log import (
     KILL_SNAPSHOTS_KIND,
     LEASE_SECONDS,
     ORDERLY_RESTART_KIND,
+    exclude_snapshot_kills,
     has_kind,
     is_overlapping,
-    measure_longest_outage,
+    list_outages,
 )
 from promises.history import Attempt, Event, Fork, History, get_node_name
 
@@ -47,20 +48,31 @@ def is_masked_by_standby(
         for standby in {*map(get_node_name, inspection["report"]["memory_servers"])}:
             hosts = (standby, fault["host"], *clone_hosts)
             faults = history.faults.list_faults(inspection["call_time"], end_time, hosts)
+            faults = exclude_snapshot_kills(faults, [fault["host"]])
             if all(standby not in (other["host"], other.get("peer")) for other in faults):
                 return True
     return False
 
 
+def _find_enclosing_job_start(fork: Fork) -> Event | None:
+    """The parent of a nested fork is a clone, whose unfetched pages are on the host of the job."""
+    if not fork.call.get("is_nested"):
+        return None
+    return fork.history.find_events("job_start", job=fork.call["job"])[0]
+
+
+def list_parent_hosts(fork: Fork) -> list[str]:
+    """Returns the hosts with the parent's pages."""
+    job_start = _find_enclosing_job_start(fork)
+    return [fork.parent_host, job_start["host"]] if job_start else [fork.parent_host]
+
+
 def list_parent_faults(fork: Fork, end_time: float, clone_hosts: Sequence[str] = ()) -> list[Event]:
     """Returns the faults of etcd, of `clone_hosts`, and of the hosts with the parent's pages."""
-    faults = fork.history.faults
-    hosts = (fork.parent_host, *clone_hosts)
-    if not fork.call.get("is_nested"):
-        return faults.list_faults(fork.start_time, end_time, hosts)
-    # The parent is a clone, whose unfetched pages are on the host of the job.
-    job_start = fork.history.find_events("job_start", job=fork.call["job"])[0]
-    return faults.list_faults(job_start["time"], end_time, (job_start["host"], *hosts))
+    job_start = _find_enclosing_job_start(fork)
+    start_time = job_start["time"] if job_start else fork.start_time
+    hosts = (*list_parent_hosts(fork), *clone_hosts)
+    return fork.history.faults.list_faults(start_time, end_time, hosts)
 
 
 def list_attempt_faults(fork: Fork, attempt: Attempt) -> list[Event]:
@@ -71,9 +83,11 @@ def list_attempt_faults(fork: Fork, attempt: Attempt) -> list[Event]:
 def may_lose_parent(fork: Fork, end_time: float) -> bool:
     """Whether a fault can have ended member 0, and with it its messages, barriers and tasks."""
     faults = list_parent_faults(fork, end_time)
-    return any(fault["action"] != ETCD_OUTAGE_KIND for fault in faults) and (
+    host_faults = [fault for fault in faults if fault["action"] != ETCD_OUTAGE_KIND]
+    outages = list_outages(faults, PARENT_LOSS_SECONDS)
+    return bool(host_faults) and (
         has_kind(faults, *DAEMON_EXIT_KINDS)
-        or measure_longest_outage(faults) >= PARENT_LOSS_SECONDS
+        or any(is_overlapping(fault, *outage) for fault in host_faults for outage in outages)
         or _may_lose_enclosing_attempt(fork)
     )
 
@@ -123,12 +137,14 @@ def may_lack_pages_for_restart(fork: Fork, attempt: Attempt) -> bool:
     timeout_seconds = settings.get("source_timeout_seconds", DEFAULT_SOURCE_TIMEOUT_SECONDS)
     # Pages need no etcd.
     faults = [f for f in _list_source_interruptions(fork, attempt) if f["host"] != ANY_HOST]
-    # The attempt ends during the outage. Only a further fault can delay the record of that.
-    times = (attempt.end_time - fork.history.slack_seconds, attempt.end_time)
-    has_timed_out = measure_longest_outage(faults) >= timeout_seconds and any(
-        is_overlapping(fault, *times) for fault in faults + list_attempt_faults(fork, attempt)
-    )
-    return has_timed_out or _may_lose_source(fork, attempt)
+    # The attempt ends during the outage. Only further faults without a gap delay that record.
+    delaying_faults = faults + list_attempt_faults(fork, attempt)
+    start_time = attempt.end_time - fork.history.slack_seconds
+    for fault in sorted(delaying_faults, key=lambda fault: -float(fault["start_time"])):
+        if is_overlapping(fault, start_time, attempt.end_time):
+            start_time = min(start_time, fault["start_time"] - fork.history.slack_seconds)
+    final_faults = [f for f in faults if is_overlapping(f, start_time, attempt.end_time)]
+    return bool(list_outages(final_faults, timeout_seconds)) or _may_lose_source(fork, attempt)
 
 
 def get_attempt_limit(fork: Fork, clone_id: int) -> int:

@@ -5,7 +5,12 @@ import itertools
 from collections.abc import Iterator
 
 from promises.history import Event, Fork, group_events
-from promises.rules.excuses import has_external_cause, list_parent_faults, may_lose_parent
+from promises.rules.excuses import (
+    has_external_cause,
+    list_parent_faults,
+    list_parent_hosts,
+    may_lose_parent,
+)
 
 DELIVERY_SECONDS = 1.5  # Below the workload's receive timeout.
 
@@ -60,23 +65,35 @@ def check_message_fencing(fork: Fork) -> Iterator[object]:
                 yield start, send, receipt
 
 
+def _may_delay_message(fork: Fork, send: Event, timeout: Event) -> bool:
+    """Whether a fault can have kept the message of `send` from the receive call `timeout`."""
+    faults = fork.history.faults
+    times = (timeout["call_time"], timeout["time"])
+    members = (send["member"], timeout["member"])
+    hosts = [attempt.host for attempt in fork.attempts if attempt.clone_id in members]
+    # A sibling's host can be the receiver's relay or standby, and delay the record of the return.
+    page_hosts = [attempt.host for attempt in fork.attempts]
+    return bool(
+        list_parent_faults(fork, timeout["time"], hosts)
+        or faults.list_faults(*times, [fork.parent_host, *page_hosts])
+        or faults.is_link_delayed(*times, [*list_parent_hosts(fork), *hosts])
+        # The daemon reads the sender's attempt from etcd before it delivers a message.
+        or faults.is_store_delayed(*times)
+    )
+
+
 def check_message_delivery(fork: Fork) -> Iterator[object]:
     """Without a fault or a restart, a receiver that waits gets every message sent to it."""
+    if not fork.audit:
+        return
     received_digests = {receipt["digest"] for receipt in _get_receipts(fork)}
     restarted_ids = {attempt.clone_id for attempt in fork.attempts if attempt.state == "failed"}
     for timeout in fork.find_events("receive", result=-errno.ETIMEDOUT, attempt=1):
-        hosts = [attempt.host for attempt in fork.attempts]
-        if not fork.audit or list_parent_faults(fork, timeout["time"], hosts):
-            continue
-        if fork.history.faults.is_link_delayed(timeout["call_time"], timeout["time"]):
-            continue
-        # The daemon reads the sender's attempt from etcd before it delivers a message.
-        if fork.history.faults.is_store_delayed(timeout["call_time"], timeout["time"]):
-            continue
         for send in fork.find_events("send", destination=timeout["member"], result=0):
             is_overdue = send["time"] + DELIVERY_SECONDS < timeout["time"]
             is_current = send["member"] not in restarted_ids
-            if is_overdue and is_current and send["digest"] not in received_digests:
+            is_missing = is_overdue and is_current and send["digest"] not in received_digests
+            if is_missing and not _may_delay_message(fork, send, timeout):
                 yield send, timeout
 
 

@@ -5,7 +5,12 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
-from promises.fault_log import ANY_HOST, DAEMON_RESTART_KINDS, ETCD_OUTAGE_KIND
+from promises.fault_log import (
+    ANY_HOST,
+    DAEMON_RESTART_KINDS,
+    ETCD_OUTAGE_KIND,
+    exclude_snapshot_kills,
+)
 from promises.history import (
     TIME_RESOLUTION_SECONDS,
     Attempt,
@@ -118,9 +123,10 @@ def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     times = (admission_time - history.slack_seconds, admission_time + history.slack_seconds)
     # A start that a fault interrupts is repeated, and only the last admission is recorded.
     times = (times[0], max(times[1], parse_time(older["admitted_at"])))
-    hosts = (*older["job_hosts"], *newer["job_hosts"], *(older["clone_hosts"] or [ANY_HOST]))
+    job_hosts = (*older["job_hosts"], *newer["job_hosts"])
+    hosts = (*job_hosts, *(older["clone_hosts"] or [ANY_HOST]))
     return bool(
-        history.faults.list_faults(*times, hosts)
+        exclude_snapshot_kills(history.faults.list_faults(*times, hosts), job_hosts)
         or history.faults.is_store_stalled(*times)
         or any({ANY_HOST, name} & {*hosts} for name in list_draining_hosts(history, *times))
     )
