@@ -36,6 +36,17 @@ def test_draining_host_refuses_only_new_jobs_of_new_parents(create_pool, tmp_pat
     pool.run_command("drain", "host0")
 
 
+def test_new_job_waits_for_its_draining_clone_hosts(create_pool, tmp_path):
+    pool = create_pool(4)
+    for host in ("host1", "host2", "host3"):
+        pool.run_command("drain", host)
+    job = create_job(tmp_path / "job")
+    process = job.start_gated_map(pool, "--allow-split-dependence")
+    wait_until(lambda: process.poll() is not None or "draining" in read_wait_reason(pool))
+    pool.run_command("drain", "host1", "--cancel")
+    finish_job(job, process)
+
+
 def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     pool = create_pool(4)
     client = Client(pool, tmp_path)

@@ -202,7 +202,7 @@ bool CloneProvisioner::CanKnownHostsSuffice() const {
   if (!hosts.ok()) return false;
   std::vector<proto::HostRecord> records;
   for (KnownHost& host : *hosts) {
-    // A drain only delays a job that has been accepted.
+    // A drain of clone hosts only delays a job.
     if (request_.waits_for_draining_hosts) host.record.set_is_draining(false);
     records.push_back(std::move(host.record));
   }

@@ -229,8 +229,7 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
       enclosing_attempt_ == nullptr &&
       (request_.arguments.flags & guest_protocol::kIgnoreDrain) == 0;
   // The drain of a clone's own host waits for that clone.
-  const bool waits_for_draining_hosts =
-      enclosing_attempt_ == nullptr && !placement.is_refused_while_draining;
+  const bool waits_for_draining_hosts = enclosing_attempt_ == nullptr;
   provisioner_.emplace(
       context_, ProvisioningRequest{.fork_id = GetForkId(),
                                     .epoch = record_.epoch(),
