@@ -3,7 +3,8 @@
 The promise checker reported no violation for 0.4.0, while testers (models) found many bugs. A review by a model
 listed where it excused more than a promise does (T4 to T17), and which tests had lost their workload (T21).
 
-The rules were narrowed three times: at first, and after each of two independent audits, the [first](checker-audit.md) and the [second](checker-audit-2.md).
+The rules were narrowed four times: at first, after each of two independent audits, the [first](checker-audit.md) and the [second](checker-audit-2.md),
+and [once more](#the-fourth-narrowing) for unrelated faults.
 
 ## State of each entry
 
@@ -13,8 +14,8 @@ that it rejects. The rejected one was also given to the previous rules, which ac
 
 | Entry | State | What is now rejected | Tests |
 |---|---|---|---|
-| T4 | Closed | A fault after the failure. A fault that had ended before the attempt or call, unless it can have ended the snapshot, the queue or member 0. An omitted restart after a fault that is shorter than `source_timeout_seconds`, or one of etcd | `test_attempt_fails_only_by_a_fault_that_concerns_it`, `test_listed_clone_is_absent_only_by_a_fault_that_concerns_it`, `test_ended_pause_excuses_no_later_attempt`†, `test_ended_pause_excuses_no_later_call`†, `test_short_pause_of_the_parent_breaks_no_barrier`†, `test_restart_is_omitted_only_after_the_source_timeout`†, `test_restart_without_a_host_fails_only_at_the_restart_timeout`† |
-| T5 | Closed | A fault of one etcd member, for a failure or for the queue's order. The loss of the parent's host despite a complete standby. An unrelated host for a nested fork | The first two above, `test_restart_is_omitted_only_without_pages`, `test_job_with_a_complete_standby_survives_its_resident_parent`, `test_nested_fork_is_not_excused_by_an_unrelated_host`, `test_fault_of_one_etcd_member_excuses_no_overtaking`† |
+| T4 | In part: closed for faults after the failure. A fault during an attempt still excuses its failure however long before it has ended, and an ended fault of a message's hosts excuses its loss. FORK-11 and MSG-1 allow both | A fault after the failure. A fault that had ended before the attempt or call, unless it can have ended the snapshot, the queue or member 0. An omitted restart after a fault that is shorter than `source_timeout_seconds`, or one of etcd | `test_attempt_fails_only_by_a_fault_that_concerns_it`, `test_listed_clone_is_absent_only_by_a_fault_that_concerns_it`, `test_ended_pause_excuses_no_later_attempt`†, `test_ended_pause_excuses_no_later_call`†, `test_short_pause_of_the_parent_breaks_no_barrier`†, `test_restart_is_omitted_only_after_the_source_timeout`†, `test_restart_without_a_host_fails_only_at_the_restart_timeout`† |
+| T5 | In part: closed for failed attempts, jobs and calls. Against OPS-14, a fault of one etcd member still excuses a late `ff_fork`, and a late or lost message. Against MEM-9, a standby does not count after a fault of its own, even one from which it has recovered | A fault of one etcd member, for a failure or for the queue's order. The loss of the parent's host despite a complete standby. An unrelated host for a nested fork | The first two above, `test_restart_is_omitted_only_without_pages`, `test_job_with_a_complete_standby_survives_its_resident_parent`, `test_nested_fork_is_not_excused_by_an_unrelated_host`, `test_fault_of_one_etcd_member_excuses_no_overtaking`† |
 | T6 | Closed | Any number of restarts of the daemon, or an outage of etcd, for a job that has forked. "Is draining", except for a new job on that host during that drain | `test_job_survives_restarts_and_faults_of_other_hosts`, `test_drain_excuses_only_the_refusal_of_a_new_job_on_its_host`, `test_job_that_has_forked_survives_an_outage_of_etcd`† |
 | T7 | Closed | A refusal while the clone hosts had a fault (6a5ccbe) | `test_job_failure_needs_a_cause` in `test_queue_rules.py` |
 | T8 | Closed | A failure before the kill, or within 2 s of a standalone queue's last output or of the dismissal from it | `test_queue_ends_its_clones_only_2_s_after_the_last_output`, `test_dismissed_clone_gets_2_s_to_exit` |
@@ -23,8 +24,8 @@ that it rejects. The rejected one was also given to the previous rules, which ac
 | T11 | Closed in the full check. The suite keeps 0.4.0's tolerance of 2 s | `-EAGAIN` before the timeout while `min_clone_count` hosts are usable, or at it after a mere collision. `-ETIMEDOUT` before the timeout. `-ECONNREFUSED` with a running daemon. A return over 0.5 s late, whatever the load. Nine in ten forks of the basic workload have the default timeout of 5 s; the guests of other tests keep 60 s | `test_fork_fails_only_at_its_timeout_or_for_lack_of_room`, `test_fork_fails_early_only_if_too_few_hosts_are_usable`†, `test_eagain_needs_enough_simultaneous_forks_to_fill_a_host`†, `test_connection_is_refused_only_without_a_daemon`†, `test_fork_is_late_only_by_a_fault_at_its_deadline`† |
 | T12 | Open for two cases: a lost outcome, and a fork that is final before its queue | Either verdict, unless the daemon ended before it could reach etcd. A final state of a fork that changes | `test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended`, `test_successful_job_is_listed_as_failed_only_if_its_daemon_ended`, `test_final_state_of_a_fork_never_changes`† |
 | T13 | Closed | Failed attempts beyond a host's capacity or on a sibling's host. Any new attempt on a draining host. Any attempt, also a failed one, that outlasts `drain` | `test_failed_attempt_occupies_its_host_until_its_last_event`, `test_draining_host_gets_no_restart_and_ends_idle`, `test_failed_attempt_does_not_outlast_a_drain`† |
-| T14 | In part: without clone hosts, a fault of any host excuses overtaking, since no record shows failed starts | Overtaking by over 0.5 s, with clone hosts, after an earlier fault, or during one of an etcd member. A dismissal that spares only a failed clone. Claims that end with the daemon of a running parent | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use`, `test_fault_of_one_etcd_member_excuses_no_overtaking`†, `test_dismissal_spares_a_clone_that_has_not_failed`, `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
-| T15 | In part: except for `-ECONNREFUSED`, `-ENOSPC` and a parent's `-ESTALE`, documented errors are not matched with kinds of fault | An undocumented error. A timeout of a commit, read or send after the fault of one other host. `-ENOSPC` without a full disk during the call. A join, kill or read that fails by a restart of the daemon. Any error of an inherited file. An unplanned SIGKILL | `test_fault_excuses_only_its_own_errors`, `test_fault_of_one_other_host_excuses_no_timeout`†, `test_enospc_needs_a_full_disk`, `test_enospc_needs_a_full_disk_during_the_call`†, `test_join_survives_a_restart_of_the_daemon`†, `test_no_fault_excuses_an_error_of_an_inherited_file`, `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
+| T14 | In part: without clone hosts, a fault of any host within 5 s excuses overtaking, since no record shows failed starts | Overtaking by over 0.5 s, with clone hosts, after an earlier fault, or during one of an etcd member. A dismissal that spares only a failed clone. Claims that end with the daemon of a running parent | `test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use`, `test_fault_of_one_etcd_member_excuses_no_overtaking`†, `test_dismissal_spares_a_clone_that_has_not_failed`, `test_claims_do_not_end_with_the_daemon_of_a_running_parent` |
+| T15 | In part: `-EHOSTDOWN` and `-ESTALE` are matched with calls. Except for `-ECONNREFUSED`, `-ENOSPC` and a parent's `-ESTALE`, documented errors are not matched with kinds of fault | An undocumented error. A timeout of a commit, read or send after the fault of one other host. `-ENOSPC` without a full disk during the call. A join, kill or read that fails by a restart of the daemon. Any error of an inherited file. An unplanned SIGKILL | `test_fault_excuses_only_its_own_errors`, `test_fault_of_one_other_host_excuses_no_timeout`†, `test_enospc_needs_a_full_disk`, `test_enospc_needs_a_full_disk_during_the_call`†, `test_join_survives_a_restart_of_the_daemon`†, `test_no_fault_excuses_an_error_of_an_inherited_file`, `test_sigkill_of_a_parent_needs_a_kill_of_its_host`, `test_sigkill_of_a_child_needs_a_cause` |
 | T16 | Closed for forks without a fault, drain or full host. Otherwise limited by the record: see the last table | A host in `repeated_restore_hosts` without a cause. Reuse by a restart on a new host, however slow `ff_fork` was and however many restarts there are, unless the daemon logged a search for spares | `test_repeated_restore_excuses_reuse_only_with_a_cause`, `test_restart_reuses_pages_only_on_a_host_that_had_them`, `test_restart_after_a_slow_fork_reuses_pages_only_if_a_spare_was_sought`† |
 | T17 | Closed as the issue asks: CI runs a short episode of every profile. They stay small: 4 to 15 s, one seed, 6 hosts, 24 MiB | | `test_profiles.py`, `test_random_faults.py` |
 | T21 | Closed, with one weaker assertion | See [below](#changed-workloads-t21) | Named there |
@@ -42,6 +43,29 @@ Its nine findings led to these changes, which nobody else has reviewed. The test
 | 3, 5, 7, 8, 9 | Lost multicast and 2% loss are no faults for any rule, except that they may delay a fork or message. This also checks MEM-18. Any other fault of a standby (5), of two hosts (7) or of any host (9) still counts | `test_fault_that_only_costs_time_excuses_no_failure`, for 3, 5 and 8 |
 | 4 | The outage must last until the attempt's end | `test_clone_is_restarted_after_its_source_has_returned` |
 | 6 | `-ECONNREFUSED` needs an ended daemon, a parent's `-ESTALE` a lost parent, and the cause must precede the call's return | `test_short_pause_neither_refuses_nor_supersedes_the_parent`, `test_fault_that_ends_an_attempt_excuses_none_of_its_earlier_calls` |
+
+### The fourth narrowing
+
+This file had called T4 and T5 closed, which they were not. The tests are in `test_excuse_scope.py`, and the rules of 79365b7 accept all 22 histories that they reject.
+
+| Entry | No longer an excuse | Test |
+|---|---|---|
+| T4, T5 | For a lost message: packet loss on an unrelated host, or an ended fault of a sibling's host | `test_message_is_lost_only_by_a_fault_of_its_hosts` |
+| T4 | For an omitted restart: an outage of the source that had ended, together with a later fault | `test_ended_outage_and_a_later_fault_excuse_no_restart` |
+| T4 | For a lost parent: an ended pause, together with a later outage of etcd | `test_outage_of_etcd_loses_no_parent_that_has_recovered` |
+| T5, T14 | For a failure despite a standby, or overtaking: the killed snapshots of other forks | `test_standby_needs_no_snapshot_of_its_own_host`, `test_killed_snapshots_of_another_host_excuse_no_overtaking` |
+| T11 | For the timeout of the pool's only fork: a fault or drain outside its clone hosts | `test_only_fork_is_delayed_only_by_its_clone_hosts` |
+| T14 | For overtaking: a fault or drain that began over 5 s later | `test_fault_after_the_start_deadline_excuses_no_overtaking` |
+| T15 | For the timeout of a commit or read: killed snapshots as one of the two faults, or for a read, a full disk | `test_fault_that_spares_the_replicas_excuses_no_timeout` |
+| T15 | Any fault, for `-EHOSTDOWN` from a commit, `-ESTALE` from a task call, or either from a join, kill, read or query | `test_fault_excuses_no_error_of_another_call` |
+
+These were examined and left unchanged:
+
+| Entry | Reason |
+|---|---|
+| T9, T11, T17 | The rest concerns the suite's time and load. The full check has the periodic audit, the tolerance of 0.5 s and the long episodes |
+| T12 | Both excuses describe what the system does and documents, so a stricter rule would only fail at random |
+| T16 | In about 50 episodes, each of the 20 restarts that reused pages was on a recorded standby or a host of another attempt, so none needed the wider excuse. But a cancelled restore legitimately leaves pages on a host that no record names |
 
 ## Remaining excuses
 
@@ -64,7 +88,7 @@ The labels are those of the list of 0.4.0's promises that a model compiled for t
 | Another call gives a documented error during a fault of its host or etcd, or in an attempt that is being ended | `_is_error_excused` | FORK-16, FORK-17, RES-4, EX-10 |
 | Messages, barriers and task calls fail once the parent is lost | `may_fail_parent_call` | C-11, C-12, MSG-7, TASK-7 |
 | A send times out by a fault of its destination; a commit or read by faults of two hosts; `-ENOSPC` by a full disk; a task call gives `-EHOSTDOWN` once every clone is final | `_has_remote_cause` | MSG-1, EX-8, EX-10, RES-7, TASK-8, TASK-7 |
-| A message is lost or takes over 1.5 s after a fault of the fork's hosts, or during a delay of etcd | `check_message_delivery` | MSG-1, EX-19 |
+| A message is lost or takes over 1.5 s after a fault of the sender's, receiver's or parent's host, or during their packet loss, a fault of a sibling's host or a delay of etcd | `_may_delay_message` | MSG-1, EX-19 |
 | Claims end early with a kill of the parent's host, or by a dismissal | `check_end_of_claims` | TASK-5 |
 | A job fails by a fault of its own or its resident parent's host. Once it has forked, a restart of the daemon needs a second such fault or one of etcd, except for `imap` | `_may_fail_job` | QUEUE-1 ("other hosts"), MAP-8, MAP-31, PY-4, EX-11 |
 | A later job starts first while a host of either job has a fault or drain, or etcd completes no write. A fork is admitted late during a fault of its host | `_may_be_overtaken`, `check_queue_timeout` | QUEUE-1: such faults "delay a job"; QUEUE-5, FORK-20 |

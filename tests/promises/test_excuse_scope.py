@@ -285,3 +285,26 @@ def test_fault_that_spares_the_replicas_excuses_no_timeout(kind, action):
     call = describe_event(kind, 1, result=-errno.ETIMEDOUT, call_time=40)
     faults = ([describe_fault("c", name)] for name in ("kill", action))
     assert_boundary("check_errors", [*describe_fork(), call, describe_fault("b")], *faults)
+
+
+@pytest.mark.parametrize("describe_cause", [describe_drain, describe_fault])
+def test_fault_after_the_start_deadline_excuses_no_overtaking(describe_cause):
+    events = [SETTINGS | FULL_POOL_SETTINGS]
+    events += describe_job("older", times=(0, 60)) + describe_job("newer", times=(40, 40))
+    causes = ([describe_cause("b", times=(time, 59))] for time in (45, 46))
+    assert_boundary("check_queue_order", events, *causes)
+
+
+@pytest.mark.parametrize(
+    "kind, member, error_number",
+    [
+        ("commit", 1, errno.EHOSTDOWN),
+        ("read_result", 0, errno.EHOSTDOWN),
+        ("get_member", 1, errno.ESTALE),
+        ("join", 0, errno.ESTALE),
+        ("task_claim", 1, errno.ESTALE),
+    ],
+)
+def test_fault_excuses_no_error_of_another_call(kind, member, error_number):
+    calls = ([describe_event(kind, member, result=-n)] for n in (errno.ECONNRESET, error_number))
+    assert_boundary("check_errors", [*describe_fork(), PARENT_LOSS], *calls)

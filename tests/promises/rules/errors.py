@@ -56,6 +56,11 @@ DAEMON_ERRORS = (errno.ECONNREFUSED, errno.ECONNRESET, errno.ETIMEDOUT)
 ENDED_MEMBER_ERRORS = (*DAEMON_ERRORS, errno.ECANCELED, errno.EHOSTDOWN, errno.ESTALE)
 # The calls that a parent repeats after a restart of its daemon.
 REPEATABLE_CALL_KINDS = ("clone_list", "get_member", "join", "kill", "read_result")
+# The calls that never return these errors of ENDED_MEMBER_ERRORS, whatever the fault.
+EXCLUDED_CALL_KINDS = {
+    errno.EHOSTDOWN: (*REPEATABLE_CALL_KINDS, "commit"),
+    errno.ESTALE: (*REPEATABLE_CALL_KINDS, "task_claim", "task_end", "task_output", "task_submit"),
+}
 
 
 def _is_fork_error_permitted(fork: Fork, outcome: Event, has_expired: bool) -> bool:
@@ -163,6 +168,8 @@ def _is_error_excused(fork: Fork, call: Event) -> bool:
     if _has_remote_cause(fork, call):
         return True
     if -call["result"] not in ENDED_MEMBER_ERRORS:
+        return False
+    if call["kind"] in EXCLUDED_CALL_KINDS.get(-call["result"], ()):
         return False
     attempt = fork.find_attempt(call)
     hosts = [attempt.host if attempt else ANY_HOST if call.get("member") else fork.parent_host]

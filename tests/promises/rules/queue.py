@@ -32,6 +32,7 @@ from promises.rules.excuses import (
 Item = TypeVar("Item")
 
 MIN_DAEMON_WAIT_SECONDS = 15.0
+MAX_START_SECONDS = 5.0  # Without a fault.
 
 
 def find_overlaps(
@@ -122,7 +123,8 @@ def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     admission_time = parse_time(newer["admitted_at"])
     times = (admission_time - history.slack_seconds, admission_time + history.slack_seconds)
     # A start that a fault interrupts is repeated, and only the last admission is recorded.
-    times = (times[0], max(times[1], parse_time(older["admitted_at"])))
+    start_deadline = min(parse_time(older["admitted_at"]), times[1] + MAX_START_SECONDS)
+    times = (times[0], max(times[1], start_deadline))
     job_hosts = (*older["job_hosts"], *newer["job_hosts"])
     hosts = (*job_hosts, *(older["clone_hosts"] or [ANY_HOST]))
     return bool(
