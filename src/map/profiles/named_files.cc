@@ -33,7 +33,8 @@ SequenceFormat DetectSequenceFormat(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path, error)) return SequenceFormat::kNone;
   if (MatchesGlob("*.f?(ast)q.lz4", path)) return SequenceFormat::kFastq;
   if (MatchesGlob("*.f?(ast)a.lz4", path)) return SequenceFormat::kFasta;
-  const absl::StatusOr<std::unique_ptr<LaneFile>> file = OpenRegularLane(path);
+  const absl::StatusOr<std::unique_ptr<LaneFile>> file =
+      OpenRegularLane(path, /*detects_mapped_writes=*/false);
   if (!file.ok()) return SequenceFormat::kNone;
   LaneDecoder decoder(**file);
   LineScanner lines(decoder);
