@@ -28,4 +28,15 @@ control, which has the damage but no partition, failed on the old code and passe
 | No other member answers this host in time, so it accepts the one answer. The script shows this | Refusing would take down a host that a partial partition leaves with one intact member |
 | A damaged leader fills a new member | Two of three members then have the same damage, and outvote the third |
 
-A fix is left to try, for a part: a checksum in each record would expose a changed value in both cases, but not a hidden key. It changes the stored records, and was not built.
+**Second attempt.** Records now carry a CRC-32 of their key and value, so a changed record is refused in both cases. If no other member
+answers, the call repeats until its deadline, as without a quorum. It costs 10 bytes for each record.
+
+A new field would not survive a rolling upgrade: 0.4.0 keeps unknown fields, and would write a changed record with the old checksum. So the
+checksum is a first occurrence of `format_version`, which the record's own overrides. On a pool of three hosts of each release, 0.4.0 daemons
+rewrote a host record, a fork record and a summary that had checksums. The new values had none, and the upgraded daemons read them and the
+results of both releases.
+
+Tests: `OnlyMemberThatAnswersCannotChangeARecordOrItsKey` and `RecordChecksumTest`. The script's former case, a changed host name, now gives an error.
+
+**Still open,** in the two cases above: a hidden key, a changed revision, and values without a checksum, such as the replica index. A checksum
+of one value cannot show that another is missing. The script now hides a key.

@@ -1,5 +1,6 @@
 #include "store/etcd_client.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -245,7 +246,12 @@ absl::Status EtcdClient::ConfirmResponse(const Member& source, const ResponseChe
       witness.backoff_end_time = Clock::now() + kConfirmationBackoff;
     }
   }
-  return status;
+  if (!status.ok() || members_.size() == 1) return status;
+  // No other member has answered. One that does so later can have the intact record.
+  const etcd::KeyValue* const entry = check.FindDamagedEntry();
+  if (entry == nullptr) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrCat("its record of key ", absl::CHexEscape(entry->key()), " has a wrong checksum"));
 }
 
 bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,

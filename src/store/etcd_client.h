@@ -78,7 +78,8 @@ class EtcdClient {
   EtcdClient();
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
-  // Returns DataLoss if another member contradicts the response of `source` and none confirms it.
+  // Returns DataLoss if another member contradicts the response of `source` and none confirms it,
+  // or if none answers and a record in the response has a wrong checksum.
   // `start_time` is that of the call of `source`.
   absl::Status ConfirmResponse(const Member& source, const ResponseCheck& check,
                                TimePoint start_time, TimePoint deadline);

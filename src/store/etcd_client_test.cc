@@ -10,6 +10,7 @@
 #include "store/etcd_requests.h"
 #include "store/etcd_watcher.h"
 #include "store/fork_store.h"
+#include "store/schema.h"
 #include "store/testing/test_etcd.h"
 
 namespace flockfork {
@@ -173,6 +174,30 @@ TEST(EtcdClientTest, WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted) {
   EXPECT_FALSE(create_member(1, proto::MemberRecord::SUCCEEDED).ok());
   ASSERT_OK(create_member(2, proto::MemberRecord::FAILED));
   EXPECT_TRUE(WaitUntil([&] { return current_view_count == clients.size(); }));
+}
+
+TEST(EtcdClientTest, OnlyMemberThatAnswersCannotChangeARecordOrItsKey) {
+  TestEtcd etcd;
+  for (const char* fork_id : {"aaaa", "bbbb", "cccc"}) {
+    proto::ForkRecord record = MakeTestRecord(fork_id, 1);
+    record.set_label(absl::StrCat("intact-", fork_id));
+    GetValue(ForkStore(etcd.GetClient()).WriteRecord(record, 0, 0, GetTestDeadline()));
+  }
+  etcd.RestartMember(0);
+  etcd.DamageDatabase(0, "intact-aaaa", "broken-aaaa");
+  etcd.DamageDatabase(0, GetRecordKey("bbbb"), GetRecordKey("dddd"));
+  etcd.RestartMember(0);
+  const auto client = GetValue(EtcdClient::Create(
+      etcd.GetChannels(), {etcd.GetEndpoints()[0], PickLoopbackAddress() + ":1"}));
+  GetValue(ForkStore(*client).ReadFork("cccc", GetTestDeadline()));
+  for (const char* fork_id : {"aaaa", "dddd"}) {
+    // The other endpoint could still provide the record.
+    EXPECT_EQ(ForkStore(*client).ReadFork(fork_id, Clock::now() + 1s).status().code(),
+              absl::StatusCode::kUnavailable);
+    EXPECT_THAT(
+        ForkStore(etcd.GetClient()).ReadFork(fork_id, GetTestDeadline()).status().ToString(),
+        HasSubstr("is corrupt"));
+  }
 }
 
 TEST(EtcdClientTest, WorksIfOnlyOneEndpointAnswers) {

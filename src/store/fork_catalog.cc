@@ -97,8 +97,7 @@ absl::StatusOr<proto::ForkTombstone> ForkCatalog::DeleteFork(const ForkState& st
       MakePrefixDelete(GetForkPrefix(fork_id)), MakeDelete(kSummaryPrefix + fork_id),
       MakeDelete(kActiveForkPrefix + fork_id), MakeDelete(kQueuedForkPrefix + fork_id),
       MakePrefixDelete(GetJobPrefix(fork_id))};
-  const etcd::Operation tombstone_put =
-      MakePut(kTombstonePrefix + fork_id, EncodeRecord(tombstone));
+  const etcd::Operation tombstone_put = MakeRecordPut(kTombstonePrefix + fork_id, tombstone);
   // A full etcd accepts only deletions. Without the tombstone, a host that misses the request to
   // delete its files quarantines them.
   StoreQuota quota(etcd_);

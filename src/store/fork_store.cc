@@ -63,7 +63,7 @@ etcd::TxnRequest MakeCloneUpdate(const ForkState& state, const ForkStore::CloneM
     if (!mutate(clone_id, member)) continue;
     const std::string key = GetMemberKey(fork_id, clone_id);
     *request.add_comparisons() = RequireRevision(key, state.member_revisions[clone_id]);
-    *request.add_on_success() = MakePut(key, EncodeRecord(member));
+    *request.add_on_success() = MakeRecordPut(key, member);
     if (request.on_success_size() == kMembersPerTransaction ||
         request.ByteSizeLong() >= kFullTransactionBytes) {
       break;
@@ -157,11 +157,11 @@ absl::StatusOr<int64_t> ForkStore::WriteRecord(const ForkRecord& record, int64_t
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(GetRecordKey(fork_id), expected_revision);
   if (condition) *request.add_comparisons() = *condition;
-  *request.add_on_success() = MakePut(GetRecordKey(fork_id), EncodeRecord(record));
-  *request.add_on_success() = MakePut(kSummaryPrefix + fork_id, EncodeRecord(SummarizeFork(state)));
+  *request.add_on_success() = MakeRecordPut(GetRecordKey(fork_id), record);
+  *request.add_on_success() = MakeRecordPut(kSummaryPrefix + fork_id, SummarizeFork(state));
   const auto update_index = [&](const std::string& key, bool is_listed) {
     *request.add_on_success() =
-        is_listed ? MakePut(key, EncodeRecord(DescribeActiveFork(record))) : MakeDelete(key);
+        is_listed ? MakeRecordPut(key, DescribeActiveFork(record)) : MakeDelete(key);
   };
   const bool is_queued = record.phase() == ForkRecord::QUEUED;
   update_index(kQueuedForkPrefix + fork_id, is_queued);
@@ -201,7 +201,7 @@ absl::StatusOr<int64_t> ForkStore::WriteMember(const std::string& fork_id, uint3
                                    ? RequireKey(GetRecordKey(fork_id))
                                    : RequireRevision(GetRecordKey(fork_id), record_revision);
   if (condition) *request.add_comparisons() = *condition;
-  *request.add_on_success() = MakePut(key, EncodeRecord(member));
+  *request.add_on_success() = MakeRecordPut(key, member);
   for (const std::string& host_name : member.result().replica_hosts()) {
     *request.add_on_success() =
         MakePut(GetReplicaKey(host_name, fork_id, member_id), member.result().digest());
@@ -360,7 +360,7 @@ absl::Status ForkStore::WriteOccupiedHosts(const ForkState& state,
   FF_ASSIGN_OR_RETURN(
       const bool is_written,
       RunOperationIf(etcd_, RequireRevision(GetRecordKey(fork_id), state.record_revision),
-                     MakePut(kActiveForkPrefix + fork_id, EncodeRecord(fork)), deadline));
+                     MakeRecordPut(kActiveForkPrefix + fork_id, fork), deadline));
   return is_written ? absl::OkStatus() : absl::AbortedError("record_revision has changed");
 }
 

@@ -65,7 +65,7 @@ absl::StatusOr<HostCatalog::HostEntries> HostCatalog::ReadHost(const std::string
 absl::Status HostCatalog::CheckFormatVersion(TimePoint deadline) {
   etcd::TxnRequest request;
   *request.add_comparisons() = RequireRevision(kPoolKey, 0);
-  *request.add_on_success() = MakePut(kPoolKey, EncodeRecord(proto::PoolRecord()));
+  *request.add_on_success() = MakeRecordPut(kPoolKey, proto::PoolRecord());
   *request.add_on_failure() = MakeRead(MakeKeyRead(kPoolKey));
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   if (result.response.succeeded()) return absl::OkStatus();
@@ -98,9 +98,8 @@ absl::Status HostCatalog::PublishHost(proto::HostRecord record, int64_t lease_id
       record.set_is_draining(previous.is_draining());
     }
     etcd::TxnRequest request = entries.StartUpdate(host_name);
-    *request.add_on_success() = MakePut(kKnownHostPrefix + host_name, EncodeRecord(record));
-    *request.add_on_success() =
-        MakePut(kLiveHostPrefix + host_name, EncodeRecord(record), lease_id);
+    *request.add_on_success() = MakeRecordPut(kKnownHostPrefix + host_name, record);
+    *request.add_on_success() = MakeRecordPut(kLiveHostPrefix + host_name, record, lease_id);
     FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
     if (!result.response.succeeded()) continue;
     // The previous run's lease would keep its coordinator keys for up to 3 s more.
@@ -157,13 +156,13 @@ absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_drai
     if (record.is_draining() == is_draining) return absl::OkStatus();
     record.set_is_draining(is_draining);
     etcd::TxnRequest request = entries.StartUpdate(host_name);
-    *request.add_on_success() = MakePut(entries.known.key(), EncodeRecord(record));
+    *request.add_on_success() = MakeRecordPut(entries.known.key(), record);
     *request.add_on_success() = MakePut(kLastDrainKey, host_name);
     if (entries.live.mod_revision() != 0) {
       FF_ASSIGN_OR_RETURN(record, DecodeRecord<proto::HostRecord>(entries.live));
       record.set_is_draining(is_draining);
       *request.add_on_success() =
-          MakePut(entries.live.key(), EncodeRecord(record), entries.live.lease_id());
+          MakeRecordPut(entries.live.key(), record, entries.live.lease_id());
     }
     FF_RETURN_IF_ERROR(etcd_.RunTransaction(request, deadline).status());
   }

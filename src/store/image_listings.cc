@@ -17,9 +17,8 @@ absl::Status WriteImageListings(EtcdClient& etcd, const std::string& host_name, 
   std::vector<etcd::Operation> operations;
   for (const auto& [affinity_key, listing] : changes) {
     const std::string key = GetImageListingPrefix(affinity_key) + host_name;
-    operations.push_back(listing.image_count() == 0
-                             ? MakeDelete(key)
-                             : MakePut(key, EncodeRecord(listing), lease_id));
+    operations.push_back(listing.image_count() == 0 ? MakeDelete(key)
+                                                    : MakeRecordPut(key, listing, lease_id));
   }
   return RunOperations(etcd, std::move(operations), deadline).status();
 }

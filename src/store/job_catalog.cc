@@ -13,7 +13,8 @@ constexpr char kTimelineInfix[] = "tasks/";
 
 absl::Status JobCatalog::WriteProgress(const std::string& fork_id,
                                        const proto::ReadProgress& progress, TimePoint deadline) {
-  return WriteValue(fork_id, kProgressSuffix, EncodeRecord(progress), deadline);
+  return RunPut(fork_id, MakeRecordPut(GetJobPrefix(fork_id) + kProgressSuffix, progress),
+                deadline);
 }
 
 absl::StatusOr<proto::ReadProgress> JobCatalog::ReadProgress(const std::string& fork_id,
@@ -26,8 +27,9 @@ absl::StatusOr<proto::ReadProgress> JobCatalog::ReadProgress(const std::string& 
 
 absl::Status JobCatalog::WriteTimeline(const std::string& fork_id, uint64_t incarnation,
                                        const proto::TaskTimeline& timeline, TimePoint deadline) {
-  return WriteValue(fork_id, absl::StrFormat("%s%016x", kTimelineInfix, incarnation),
-                    EncodeRecord(timeline), deadline);
+  const std::string key =
+      absl::StrFormat("%s%s%016x", GetJobPrefix(fork_id), kTimelineInfix, incarnation);
+  return RunPut(fork_id, MakeRecordPut(key, timeline), deadline);
 }
 
 absl::StatusOr<std::vector<proto::TaskTimeline>> JobCatalog::ReadTimelines(
@@ -36,10 +38,9 @@ absl::StatusOr<std::vector<proto::TaskTimeline>> JobCatalog::ReadTimelines(
                                              deadline);
 }
 
-absl::Status JobCatalog::WriteValue(const std::string& fork_id, const std::string& key_suffix,
-                                    std::string value, TimePoint deadline) {
-  return RunOperationIf(etcd_, RequireKey(kSummaryPrefix + fork_id),
-                        MakePut(GetJobPrefix(fork_id) + key_suffix, std::move(value)), deadline)
+absl::Status JobCatalog::RunPut(const std::string& fork_id, etcd::Operation put,
+                                TimePoint deadline) {
+  return RunOperationIf(etcd_, RequireKey(kSummaryPrefix + fork_id), std::move(put), deadline)
       .status();
 }
 

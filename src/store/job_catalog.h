@@ -28,8 +28,7 @@ class JobCatalog {
                                                                  TimePoint deadline);
 
  private:
-  absl::Status WriteValue(const std::string& fork_id, const std::string& key_suffix,
-                          std::string value, TimePoint deadline);
+  absl::Status RunPut(const std::string& fork_id, etcd::Operation put, TimePoint deadline);
 
   EtcdClient& etcd_;
 };

@@ -55,7 +55,7 @@ absl::StatusOr<bool> ParentCatalog::WriteRecord(const proto::ParentRecord& recor
   FF_ASSIGN_OR_RETURN(const int64_t lease_id, etcd_.GrantLease(kRecordTtl, deadline));
   const std::string key = GetParentKey(record.owner_uid(), record.name());
   return RunOperationIf(etcd_, RequireRevision(key, expected_revision),
-                        MakePut(key, EncodeRecord(record), lease_id), deadline);
+                        MakeRecordPut(key, record, lease_id), deadline);
 }
 
 absl::Status ParentCatalog::DeleteRecord(const proto::ParentRecord& record, TimePoint deadline) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/etcd_requests.h"
+#include "store/record_checksum.h"
 
 namespace flockfork {
 namespace {
@@ -81,6 +82,16 @@ bool ResponseCheck::IsConfirmedBy(const etcd::TxnResponse& response) const {
     }
   }
   return do_comparisons_hold == should_comparisons_hold_;
+}
+
+const etcd::KeyValue* ResponseCheck::FindDamagedEntry() const {
+  for (const Read& read : reads_) {
+    if (read.response == nullptr) continue;
+    for (const etcd::KeyValue& entry : read.response->entries()) {
+      if (HasWrongChecksum(entry.key(), entry.value())) return &entry;
+    }
+  }
+  return nullptr;
 }
 
 bool ResponseCheck::IsExpected(const Read& read, const etcd::RangeResponse& range) const {

@@ -18,6 +18,8 @@ class ResponseCheck {
   etcd::TxnRequest MakeRequest(bool is_serializable) const;
   // `response` answers MakeRequest.
   bool IsConfirmedBy(const etcd::TxnResponse& response) const;
+  // Returns an entry of the checked response whose checksum is wrong, or null.
+  const etcd::KeyValue* FindDamagedEntry() const;
 
  private:
   // At most one pointer is set. Without any, the range must be empty.

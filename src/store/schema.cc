@@ -54,6 +54,13 @@ absl::Status MakeForkNotFoundError(const std::string& fork_id) {
                                              absl::CHexEscape(fork_id.substr(0, 64))));
 }
 
+bool IsRecordIntact(const etcd::KeyValue& entry) {
+  const std::string& value = entry.value();
+  if (HasChecksum(value)) return !HasWrongChecksum(entry.key(), value);
+  // The tag of format_version, and a varint of one byte.
+  return value.size() >= 2 && value[0] == '\x08' && static_cast<uint8_t>(value[1]) < 0x80;
+}
+
 absl::Status ForkDecoder::ApplyPut(const etcd::KeyValue& entry) {
   if (entry.key() == GetRecordKey(fork_id_)) {
     FF_ASSIGN_OR_RETURN(record_, DecodeRecord<proto::ForkRecord>(entry));

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "store/etcd_requests.h"
 #include "store/fork_state.h"
+#include "store/record_checksum.h"
 
 namespace flockfork {
 
@@ -56,6 +57,7 @@ std::string GetReplicaKey(const std::string& host_name, const std::string& fork_
 absl::Status ValidateForkId(const std::string& fork_id);
 absl::Status MakeForkNotFoundError(const std::string& fork_id);
 
+// Adds no checksum. That suits a QueueEntry, to whose bytes the evaluator of any release appends.
 template <typename Record>
 std::string EncodeRecord(Record record) {
   record.set_format_version(kStoreFormatVersion);
@@ -63,9 +65,17 @@ std::string EncodeRecord(Record record) {
 }
 
 template <typename Record>
+etcd::Operation MakeRecordPut(const std::string& key, const Record& record, int64_t lease_id = 0) {
+  return MakePut(key, PrependChecksum(key, EncodeRecord(record)), lease_id);
+}
+
+// Returns whether `entry` has a correct checksum, or begins like a record without one.
+bool IsRecordIntact(const etcd::KeyValue& entry);
+
+template <typename Record>
 absl::StatusOr<Record> DecodeRecord(const etcd::KeyValue& entry) {
   Record record;
-  if (!record.ParseFromString(entry.value())) {
+  if (!IsRecordIntact(entry) || !record.ParseFromString(entry.value())) {
     return absl::DataLossError(absl::StrCat("the value of etcd key ", entry.key(), " is corrupt"));
   }
   if (record.format_version() != kStoreFormatVersion) {
