@@ -1,4 +1,4 @@
-# `drain` of a host that is down waits for a result that no host has
+# `drain` of a host that is down waited for a result that no host has
 
 Found by a tester (a model), area `upgrades`: `drain_of_down_host_hangs_after_restore`.
 
@@ -6,12 +6,16 @@ Found by a tester (a model), area `upgrades`: `drain_of_down_host_hangs_after_re
 
 **Cause.** Only a host that answers can show that it lacks the replica.
 
-**Fix.** Open. Giving the result up was rejected, because the host that is down may hold the last copy. The error of `forget` now names
-`flockfork remove`.
+**Fix.** `drain` exits 1 and names the fork and both remedies: start that host, or `flockfork remove`. It does so once the host has been down for
+10 s without progress and the other replica's host has reported its copy as missing or corrupt. While that host is silent too, it still waits.
 
-**Test.** `tests/known_bugs/scripts/drain_of_down_host_hangs_after_restore.sh`, an expected failure.
+**Why it cannot succeed.** In a second history the fork was never removed, and the other replica's host has returned with an old disk. etcd and
+all running hosts are then in the same state, and the host that is down has the last copy. A `drain` that succeeded would tell the operator to
+discard it.
 
-**Why no rule over the present records can fix it.** In a second history the fork was never removed, and the other replica's host has
-returned with an old disk. etcd and all running hosts are then in the same state, and the host that is down has the last copy. A `drain`
-that returned would tell the operator to discard it. A fix needs a lasting record of each removal on the hosts' disks, which is a new
-stored format, and was not built.
+**Cost.** A check reads one result, at intervals that double from 10 s to 160 s. If the host with the last copy only reboots, `drain` must be repeated.
+
+**Test.** `test_drain_names_a_result_that_only_a_host_that_is_down_can_have`. Seen to fail on the old code. The tester's script, with a real restore, gets the error too.
+
+**Also fixed.** `remove` refused a fork that the janitor had finished, if a lost clone had recorded its usage but not its exit: that looked like a
+clone that serves a nested fork. Test: `RemovesAFinishedForkWhoseLostCloneServedANestedFork`.

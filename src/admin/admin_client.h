@@ -58,7 +58,7 @@ class AdminClient {
   absl::Status KillFork(const std::string& fork_id) const;
   absl::Status RemoveFork(const std::string& fork_id) const;
 
-  // `operation` is DRAIN_HOST, RESUME_HOST or FORGET_HOST.
+  // `operation` is DRAIN_HOST, RESUME_HOST, FORGET_HOST or CHECK_EVACUATION.
   absl::Status ChangeHost(proto::AdminRequest::Operation operation,
                           const std::string& host_name) const;
   absl::Status ReadMetrics(const DataConsumer& consume) const;

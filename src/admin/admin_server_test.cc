@@ -78,8 +78,8 @@ TEST_F(AdminServerTest, AnotherUserCanNeitherSeeNorChangeAFork) {
         << Request::Operation_Name(operation);
     EXPECT_FALSE(response.has_fork() || !response.data().empty());
   }
-  for (const int operation :
-       {Request::WRITE_PROGRESS, Request::READ_PROGRESS, Request::READ_TIMELINES}) {
+  for (const int operation : {Request::CHECK_EVACUATION, Request::WRITE_PROGRESS,
+                              Request::READ_PROGRESS, Request::READ_TIMELINES}) {
     EXPECT_THAT(CallAsUser(other_uid, operation).error_message(), HasSubstr("permission denied"));
   }
   EXPECT_EQ(CallAsUser(other_uid, Request::LIST_FORKS).forks_size(), 0);
@@ -100,6 +100,28 @@ TEST_F(AdminServerTest, ListsHostsWithTheirClones) {
   EXPECT_EQ(hosts[0].clone_count(), 0);
   EXPECT_EQ(hosts[2].clone_count(), 1);
   EXPECT_FALSE(hosts[3].is_up());
+}
+
+// Like a daemon before 0.5, a TestHost does not implement AnnounceDrain.
+TEST_F(AdminServerTest, DrainingHostLooksIdleIfItLacksTheCallButNotIfItIsUnreachable) {
+  ASSERT_OK(client_.ChangeHost(Request::DRAIN_HOST, "host3"));
+  const auto read_served_fork_count = [&] {
+    return GetValue(client_.ListHosts()).at(3).served_fork_count();
+  };
+  EXPECT_TRUE(WaitUntil([&] { return read_served_fork_count() == 0; }));
+  GetHost(3).server->Shutdown(std::chrono::system_clock::now());
+  EXPECT_TRUE(WaitUntil([&] { return read_served_fork_count() == 1; }));
+}
+
+TEST_F(AdminServerTest, RemovesAFinishedForkWhoseLostCloneServedANestedFork) {
+  const auto end_without_exit = [](const proto::ForkRecord&, proto::MemberRecord& clone) {
+    clone.set_state(proto::MemberRecord::SUCCEEDED);
+    clone.mutable_usage()->set_cpu_us(1);
+    return true;
+  };
+  GetValue(store_.UpdateMember("f", 1, end_without_exit, GetTestDeadline()));
+  FinishFork("f", GetUnixMicroseconds());
+  EXPECT_OK(client_.RemoveFork("f"));
 }
 
 TEST_F(AdminServerTest, WaitTimesOutAndThenOutlastsItsDaemon) {

@@ -9,6 +9,7 @@
 #include "admin/live_usage.h"
 #include "admin/parents/parent_directory.h"
 #include "admin/parents/parent_session.h"
+#include "admin/replica_repair.h"
 #include "base/condition_variable.h"
 #include "base/sleep.h"
 #include "cluster/member/member_rules.h"
@@ -116,7 +117,8 @@ absl::Status AdminSession::RunOperation() {
       return KillFork().status();
     case Request::REMOVE_FORK: {
       FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
-      if (std::ranges::any_of(state.members, IsServingNestedFork)) {
+      // The janitor finishes a fork whose hosts are lost without recording its clones' exits.
+      if (!state.HasEnded() && std::ranges::any_of(state.members, IsServingNestedFork)) {
         return absl::FailedPreconditionError(
             absl::StrFormat("the clones of fork %s have ended, but a fork that one of them made "
                             "still needs its pages; wait for that fork, or kill it",
@@ -127,12 +129,14 @@ absl::Status AdminSession::RunOperation() {
     case Request::DRAIN_HOST:
     case Request::RESUME_HOST:
     case Request::FORGET_HOST:
+    case Request::CHECK_EVACUATION:
       return ChangeHost();
     case Request::READ_METRICS: {
       const std::string text = FormatMetrics(paging_metrics_);
       return SendData(std::as_bytes(std::span(text)));
     }
     case Request::SERVE_PARENT:
+      if (request_.is_new_parent()) FF_RETURN_IF_ERROR(CheckAcceptsNewParent(context_));
       return RunParentSession(context_, connection_fd_, peer_, request_.parent());
     case Request::LIST_PARENTS:
       return SendParents();
@@ -325,6 +329,9 @@ absl::StatusOr<ForkState> AdminSession::KillFork() {
 absl::Status AdminSession::ChangeHost() {
   if (peer_.uid != 0) return absl::PermissionDeniedError("permission denied: run this as root");
   const std::string& host_name = request_.host_name();
+  if (request_.operation() == Request::CHECK_EVACUATION) {
+    return CheckEvacuation(context_, host_name, stop_token_);
+  }
   HostCatalog catalog(context_.etcd);
   if (request_.operation() != Request::FORGET_HOST) {
     return catalog.SetDraining(host_name, request_.operation() == Request::DRAIN_HOST,

@@ -19,7 +19,7 @@ constexpr size_t kConcurrentCallCount = 16;
 
 struct HostLoad {
   uint32_t clone_count = 0;
-  uint32_t served_fork_count = 0;
+  std::set<std::string> served_fork_ids;
 };
 
 // The result is keyed by incarnation.
@@ -28,7 +28,9 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   for (const ForkState& fork : forks) {
     std::set<uint64_t> servers = {fork.record.coordinator().incarnation()};
     for (const auto& server : fork.record.memory_servers()) servers.insert(server.incarnation());
-    for (const uint64_t incarnation : servers) ++loads[incarnation].served_fork_count;
+    for (const uint64_t incarnation : servers) {
+      loads[incarnation].served_fork_ids.insert(fork.record.fork_id());
+    }
     for (size_t clone_id = 1; clone_id < fork.members.size(); ++clone_id) {
       const proto::MemberRecord& clone = fork.members[clone_id];
       if (clone.state() != proto::MemberRecord::FAILED && !clone.has_exited()) {
@@ -80,8 +82,14 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
     // Also without a lease: the host's clones run until the ledger shows their end.
     host.set_clone_count(std::max(loads[reference.incarnation()].clone_count,
                                   replies[reference.name()].clone_count()));
-    host.set_served_fork_count(std::max(loads[reference.incarnation()].served_fork_count,
-                                        replies[reference.name()].task_queue_count()));
+    for (const std::string& fork_id : replies[reference.name()].unread_fork_ids()) {
+      const auto has_id = [&](const ForkState& fork) { return fork.record.fork_id() == fork_id; };
+      if (std::ranges::none_of(forks, has_id)) host.add_unread_fork_ids(fork_id);
+      loads[reference.incarnation()].served_fork_ids.insert(fork_id);
+    }
+    host.set_served_fork_count(
+        std::max<size_t>(loads[reference.incarnation()].served_fork_ids.size(),
+                         replies[reference.name()].task_queue_count()));
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));

@@ -50,6 +50,26 @@ absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
   return std::nullopt;
 }
 
+absl::Status CheckEvacuation(const HostContext& context, const std::string& host_name,
+                             const std::stop_token& stop_token) {
+  FF_ASSIGN_OR_RETURN(const auto entries,
+                      ForkCatalog(context.etcd).ListReplicas(host_name, GetEtcdDeadline()));
+  if (entries.empty()) return absl::OkStatus();
+  const ReplicaEntry& entry = entries.front();
+  FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context, host_name, entry));
+  if (!result) return absl::OkStatus();
+  for (const std::string& other_name : result->record().replica_hosts()) {
+    if (other_name == host_name) continue;
+    absl::Status status = context.MakeReplicaClient().VerifyReplica(
+        other_name, *result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token);
+    if (!absl::IsDataLoss(status)) return status;
+  }
+  return absl::DataLossError(absl::StrFormat(
+      "only host %1$s can still have the result of clone %2$d of fork %3$s; start its daemon, or "
+      "give the fork up with `flockfork remove %3$s`",
+      host_name, entry.clone_id, entry.fork_id));
+}
+
 absl::Status ReplicaRepair::RunPass(TimePoint now, const std::stop_token& stop_token,
                                     Duration wait_timeout) {
   absl::Status status = StartEvacuations(now, stop_token);

@@ -41,6 +41,32 @@ absl::Status ListHosts(const HostArguments& arguments) {
   return absl::OkStatus();
 }
 
+// Detects a result that cannot move because only a host that is down can have it.
+class EvacuationMonitor {
+ public:
+  absl::Status CheckProgress(const AdminClient& client, const proto::HostStatus& host) {
+    if (std::exchange(replica_count_, host.replica_count()) != host.replica_count() ||
+        host.is_up()) {
+      check_interval_ = kFirstCheckInterval;
+      check_time_ = Clock::now() + check_interval_;
+    }
+    if (replica_count_ == 0 || Clock::now() < check_time_) return absl::OkStatus();
+    const std::string& host_name = host.record().host().name();
+    const absl::Status status = client.ChangeHost(Request::CHECK_EVACUATION, host_name);
+    check_interval_ = std::min(2 * check_interval_, kMaxCheckInterval);  // It reads a whole result.
+    check_time_ = Clock::now() + check_interval_;
+    return absl::IsDataLoss(status) ? AddContext(status, host_name + " is down") : absl::OkStatus();
+  }
+
+ private:
+  static constexpr Duration kFirstCheckInterval = 10s;
+  static constexpr Duration kMaxCheckInterval = 160s;
+
+  uint32_t replica_count_ = 0;
+  Duration check_interval_ = kFirstCheckInterval;
+  TimePoint check_time_;
+};
+
 absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host_name) {
   // Only its host knows a task queue, whose clones wait this long for a host without a lease.
   // After a restart of the daemon, a job forks again within this time too.
@@ -48,6 +74,7 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
   TimePoint queue_expiry_time;
   uint64_t serving_incarnation = 0;
   std::string previous_load;
+  EvacuationMonitor evacuation_monitor;
   while (true) {
     // Also before the first check: a fork that chose the host before the drain must become visible.
     std::this_thread::sleep_for(kDrainPollInterval);
@@ -69,10 +96,17 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
       std::cout << host_name << " is drained\n";
       return absl::OkStatus();
     }
-    const std::string load =
+    std::string load =
         absl::StrFormat("waiting for %d clones, %d served forks and %d result replicas\n",
                         host->clone_count(), host->served_fork_count(), host->replica_count());
+    if (!host->unread_fork_ids().empty()) {
+      absl::StrAppendFormat(&load,
+                            "the parent of fork %1$s has unread results; to stop waiting for it, "
+                            "save them with `flockfork results %1$s`\n",
+                            host->unread_fork_ids(0));
+    }
     if (std::exchange(previous_load, load) != load) std::cerr << load;
+    FF_RETURN_IF_ERROR(evacuation_monitor.CheckProgress(client, *host));
   }
 }
 

@@ -47,6 +47,18 @@ def test_new_job_waits_for_its_draining_clone_hosts(create_pool, tmp_path):
     finish_job(job, process)
 
 
+def test_draining_host_refuses_a_new_resident_parent(create_pool, tmp_path):
+    pool = create_pool(2)
+    client = Client(pool, tmp_path)
+    pool.run_command("drain", "host0")
+    parent = client.start_parent()
+    assert parent.stdout.readline() == ""
+    assert "host0 is draining" in parent.communicate(timeout=60)[1]
+    assert parent.returncode == 1
+    pool.run_command("drain", "host0", "--cancel")
+    client.start_ready_parent()
+
+
 def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     pool = create_pool(4)
     client = Client(pool, tmp_path)

@@ -358,6 +358,48 @@ def test_drain_ends_although_a_listed_result_no_longer_exists(create_pool):
     assert hosts[0] not in get_replica_hosts(pool, fork_id)
 
 
+def test_drain_names_a_result_that_only_a_host_that_is_down_can_have(create_pool):
+    """A restore of etcd that brings back a removed fork leaves the same state."""
+    pool = create_pool(2)
+    fork_id = run_fork(pool, 1, 1)
+    other_host, down_host = sorted(get_replica_hosts(pool, fork_id))
+    pool.inject_fault(down_host, "kill")
+    find_replica(pool, other_host, fork_id).unlink()
+    drain = pool.run_command("drain", down_host, check=False, timeout_seconds=120)
+    assert drain.returncode == 1
+    assert f"`flockfork remove {fork_id}`" in drain.stderr
+    assert down_host in get_replica_hosts(pool, fork_id)
+    pool.run_command("remove", fork_id)
+    pool.run_command("drain", down_host)
+    pool.run_command("forget", down_host)
+
+
+@pytest.mark.parametrize("ending", ["read", "close", "exit", "results", "remove"])
+def test_drain_waits_for_a_parent_with_an_unread_result(create_pool, tmp_path, ending):
+    pool = create_pool(3)
+    script = """
+import flockfork, os, sys
+with flockfork.fork(2, timeout=120) as cluster:
+    if cluster.is_clone:
+        cluster.commit_result(bytes(2 - cluster.member_id))
+cluster.read_result(1)
+print(cluster.fork_id, flush=True)
+for line in sys.stdin:
+    eval(line)
+"""
+    parent = pool.start_command("run", "--", sys.executable, "-c", script)
+    fork_id = parent.stdout.readline().strip()
+    drain = pool.start_command("drain", "host0")
+    assert any(fork_id in line for line in drain.stderr)
+    calls = {"read": "cluster.read_result(2)", "close": "cluster.close()", "exit": "os._exit(1)"}
+    if ending in calls:
+        print(calls[ending], file=parent.stdin, flush=True)
+    else:
+        options = ["--output-directory", tmp_path] if ending == "results" else []
+        pool.run_command(ending, fork_id, *options)
+    assert drain.wait(timeout=120) == 0
+
+
 def test_no_clone_starts_on_a_host_after_its_drain_has_returned(create_pool):
     pool = create_pool(3)
     pool.add_input_rules("host2", "tcp dport 7420 drop")

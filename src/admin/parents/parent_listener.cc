@@ -54,11 +54,13 @@ absl::Status ParentListener::ClaimName() {
     request.set_version(kAdminProtocolVersion);
     request.set_operation(proto::AdminRequest::SERVE_PARENT);
     *request.mutable_parent() = status_;
+    request.set_is_new_parent(!has_claimed_name_);
     FF_RETURN_IF_ERROR(SendFrame(socket_.Get(), request));
   }
   for (bool is_confirmed = false; !is_confirmed;) {
     FF_ASSIGN_OR_RETURN(is_confirmed, ReceiveMessage());
   }
+  has_claimed_name_ = true;
   return absl::OkStatus();
 }
 

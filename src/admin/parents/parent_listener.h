@@ -48,6 +48,7 @@ class ParentListener {
 
   const std::string admin_socket_path_;
   std::vector<Call> pending_calls_;  // Only for the thread in ClaimName or ServeCalls.
+  bool has_claimed_name_ = false;    // Likewise.
   mutable absl::Mutex mutex_;
   proto::ParentStatus status_ ABSL_GUARDED_BY(mutex_);
   UniqueFd socket_ ABSL_GUARDED_BY(mutex_);  // Only that thread replaces it.

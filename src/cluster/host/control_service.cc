@@ -168,6 +168,9 @@ grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,
   ++drain_announcement_count_;
   reply->set_task_queue_count(count_task_queues_());
   reply->set_clone_count(context_.admission.GetUsage().clone_count);
+  for (const auto& participant : table_.ListForks()) {
+    if (participant->HasUnreadResult()) reply->add_unread_fork_ids(participant->GetForkId());
+  }
   return grpc::Status::OK;
 }
 

@@ -219,6 +219,21 @@ void ForkParticipant::NoteParentExitStatus(const GuestProcess& process, int exit
   }
 }
 
+bool ForkParticipant::HasUnreadResult() const {
+  if (const absl::MutexLock lock(&mutex_); parent_ == nullptr) return false;
+  const SharedForkState state = view_->GetState();
+  if (!state->IsCommitted() || state->is_removed) return false;
+  const auto& read_clone_ids = state->members[kParentId].read_clone_ids();
+  for (uint32_t clone_id = 1; clone_id < state->members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state->members[clone_id];
+    if (clone.has_result() && !clone.result().is_collected() &&
+        std::ranges::count(read_clone_ids, clone_id) == 0) {
+      return true;
+    }
+  }
+  return FindRunningClone(*state).has_value();  // The view can predate its commit.
+}
+
 std::shared_ptr<LocalMember> ForkParticipant::FindMemberByProcess(
     const GuestProcess& process) const {
   {

@@ -23,6 +23,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
 
   ForkParticipant(const ClusterContext& context, std::string fork_id);
 
+  const std::string& GetForkId() const { return fork_id_; }
   // Returns null if the participant is ending.
   Reference AcquireReference();
   // The participant's thread. Returns when the participant has ended and released everything.
@@ -55,6 +56,8 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   void CloseParent();
   // No effect unless `process` is the parent.
   void NoteParentExitStatus(const GuestProcess& process, int exit_status);
+  // True if the parent holds its handle on this host, and has or can get a result to read.
+  bool HasUnreadResult() const;
 
   // These two return null if there is no such member on this host.
   std::shared_ptr<LocalMember> FindMemberByProcess(const GuestProcess& process) const;
