@@ -47,7 +47,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | Two daemons with one name | Fixed: [duplicate_host_name_leaves_one_replica](bugs/duplicate_host_name_leaves_one_replica.md) |
 | | A daemon misses a rollback | Fixed: [isolated_daemon_misses_restore](bugs/isolated_daemon_misses_restore.md) |
 | | A readdressed member | Fixed: [readdressed_member_never_rejoins](bugs/readdressed_member_never_rejoins.md) |
-| | `prerm` under a real systemd | Not tried |
+| | `prerm` under a real systemd | No defect, in one run in the emulator: `upgrade` leaves both units running; `remove` stops and disables them, and can be repeated |
 | `followup_core` | The limits of a transaction; "space exceeded"; a fork at the quota | No defect by reading |
 | `followup_map` | An input that changes through a mapping | Reproduced, with status 0, for a page that was dirty before the job. Not fixed: map.md requires a file that does not change |
 | | A read error in a mailbox's overflow file | Not tried. A missing chunk is now detected |
