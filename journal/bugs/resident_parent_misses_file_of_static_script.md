@@ -28,12 +28,4 @@ wrong: they call glibc's `syscall`, which the shim now replaces for `open`, `cre
 Paths in `/proc`, `/sys` and `/dev` are exempt, because jemalloc opens them in this way before it can allocate. Test:
 `test_open_by_system_call_number_gets_the_reads`, seen to fail on the old code.
 
-Still open: `inline_open_reads_empty_input`, a dynamically linked program with its own `syscall` instruction.
-
-| Attempt | Result |
-|---|---|
-| Make the substitute a link to `/proc/self/mem`, an empty regular file whose `read` fails | Run. The helper gets `EIO`, but `cat $(realpath {})` and `ln -s {} x; cat x` fail too, and pipelines use both |
-| Trace each program that contains the instruction's two bytes | Counted. `bash`, `python3` and `samtools` contain them, a traced program cannot be forked, and the script's are in a library that is loaded later |
-
-One fix is left to try: trace every process that gets the substitute, and detach at its fork point. It would put `ptrace` into
-each job with a wrapper and a compressed input.
+Still open: `inline_open_reads_empty_input.md`, a dynamically linked program with its own `syscall` instruction.
