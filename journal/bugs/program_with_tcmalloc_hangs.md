@@ -12,4 +12,4 @@ calls `fork`, whose handler needs that lock.
 **Test.** `test_allocator_can_read_while_it_initializes`, seen to fail on the old code.
 
 In `fork_at_read_hangs_with_tcmalloc`, a later such `read` waited for the lock of the forking thread. The read end of a pipe now takes no
-lock. Only that script, which needs tcmalloc, has shown it.
+lock. `test_allocator_can_read_a_pipe_while_another_thread_forks` failed with that exemption removed.

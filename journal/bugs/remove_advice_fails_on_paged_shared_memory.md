@@ -14,3 +14,4 @@ Found by a model that read the documents: `remove_advice_fails_on_paged_shared_m
 **Review.** `remove_advice_allocates_sparse_shared_memory.sh` (area `review_paging`) showed that the zeroing allocated a whole
 sparse object. Skipping absent pages would keep unfetched or swapped bytes. So a process may allocate 64 MiB in that way, and
 then gets `EPERM` again. That remainder is open, and the expected failure shows it.
+`tests/state/sparse_shared_removal.c` checks the limit, and failed with it lifted.

@@ -16,7 +16,7 @@ on the old code.
 **Second fix** (`deep_signal_frame_keeps_vdso_address.sh`). The search now covers the used part of each stack: up to the
 end of the alternate stack, the thread's descriptor or the mapping. Beyond 8 MiB it covers only 64 KiB: searching a heap with
 coroutine stacks to its end made forks time out (`coroutine_stack_scan_times_out_fork.sh`, area `review_paging`). The test's
-handler now uses 200 KiB, and failed on the old code.
+handler now uses 200 KiB, and failed on the old code. Its false frame on a large heap checks the bound, and failed with it lifted.
 
 **Third fix.** The search misses a deep handler on such a heap, and one that has switched to another coroutine.
 So the restore now replaces `rdtscp; nop` with `lfence; rdtsc` in the clone's vDSO. Both

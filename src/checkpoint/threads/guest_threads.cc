@@ -16,6 +16,7 @@
 #include "checkpoint/capture_request.h"
 #include "checkpoint/confinement/landlock.h"
 #include "checkpoint/refusal.h"
+#include "checkpoint/threads/partial_transfer.h"
 #include "checkpoint/threads/thread_description.h"
 #include "process/limits.h"
 
@@ -73,9 +74,9 @@ absl::StatusOr<size_t> CountThreads(pid_t pid) {
   return directory.st_nlink - 2;
 }
 
-bool IsUninterruptible(pid_t tid) {
+bool HasState(pid_t tid, absl::string_view state_letter) {
   const std::string status_text = ReadProcFile(tid, "status").value_or("");
-  return FindField(status_text, "State").substr(0, 1) == "D";
+  return FindField(status_text, "State").substr(0, 1) == state_letter;
 }
 
 // A tracer spends most of its time waking tracees, each of which then needs a core too. The figures
@@ -126,7 +127,20 @@ absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
   return threads;
 }
 
+// The kernel queues even an ignored signal for a traced thread, and wakes another thread if that
+// one is stopped, which would end a transfer with a partial count.
+absl::Status GuestThreads::StopBlockedTransfers() {
+  FF_ASSIGN_OR_RETURN(const std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
+  for (const pid_t tid : tids) {
+    if (tid == caller_.GetTid() || !IsBlockedInTransfer(guest_.pid, tid)) continue;
+    const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tid);
+    if (tracee.ok()) shards_.front().running_threads.push_back(*tracee);
+  }
+  return StopShard(shards_.front());
+}
+
 absl::Status GuestThreads::TraceCallerSyscalls() {
+  FF_RETURN_IF_ERROR(StopBlockedTransfers());
   FF_RETURN_IF_ERROR(caller_.Interrupt());
   FF_RETURN_IF_ERROR(caller_.WaitForInterrupt(deadline_));
   return caller_.ContinueToSyscall();
@@ -134,11 +148,21 @@ absl::Status GuestThreads::TraceCallerSyscalls() {
 
 absl::Status GuestThreads::StopOtherThreadsAtFork(absl::FunctionRef<bool()> is_cancelled) {
   constexpr Duration kCancellationCheckInterval = 20ms;
+  constexpr int kMaxSleepIntervalCount = 5;
+  const TimePoint transfer_resume_time =
+      Clock::now() + std::min<Duration>((deadline_ - Clock::now()) / 8, 5s);
   skips_uninterruptible_threads_ = true;
-  while (!is_cancelled()) {
+  for (int sleep_interval_count = 0; !is_cancelled();) {
+    // A fork handler can wait for a thread that StopBlockedTransfers has stopped.
+    if (sleep_interval_count >= kMaxSleepIntervalCount || Clock::now() >= transfer_resume_time) {
+      if (CountStoppedThreads() > 0) ResumeThreads();
+    }
     const absl::Status status =
         caller_.WaitForSyscallStop(Clock::now() + kCancellationCheckInterval);
-    if (absl::IsDeadlineExceeded(status)) continue;
+    if (absl::IsDeadlineExceeded(status)) {
+      if (HasState(caller_.GetTid(), "S")) ++sleep_interval_count;
+      continue;
+    }
     FF_RETURN_IF_ERROR(status);
     FF_ASSIGN_OR_RETURN(const user_regs_struct registers, caller_.GetRegisters());
     if (registers.orig_rax == SYS_fork ||
@@ -223,7 +247,7 @@ absl::Status GuestThreads::StopShard(Shard& shard) const {
   for (const Tracee& tracee : std::exchange(shard.running_threads, {})) {
     absl::StatusOr<StoppedThread> thread = StoppedThread::WaitForInterrupt(tracee, check_time);
     while (absl::IsDeadlineExceeded(thread.status()) && check_time < deadline) {
-      if (IsUninterruptible(tracee.GetTid())) {
+      if (HasState(tracee.GetTid(), "D")) {
         shard.uninterruptible_tids.push_back(tracee.GetTid());
         thread = absl::NotFoundError("the thread sleeps in the kernel");
       } else {

@@ -81,6 +81,7 @@ class GuestThreads {
 
   size_t CountStoppedThreads() const;
   absl::Status StopShard(Shard& shard) const;
+  absl::Status StopBlockedTransfers();
   absl::Status StopCaller();
   absl::Status QueryShard(Shard& shard) const;
   absl::Status DescribeCaller();

@@ -1,5 +1,6 @@
 #include "checkpoint/threads/partial_transfer.h"
 
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -126,6 +127,21 @@ bool PreparePoll(pid_t pid, TransferFrame& frame) {
 }
 
 }  // namespace
+
+bool IsBlockedInTransfer(pid_t pid, pid_t tid) {
+  const std::string text = ReadProcFile(pid, absl::StrCat("task/", tid, "/syscall")).value_or("");
+  const std::vector<absl::string_view> words = SplitWords(text);
+  const auto parse_argument = [&](size_t index) {
+    return ParseNumber(absl::StripPrefix(GetWord(words, index), "0x"), 16);
+  };
+  const user_regs_struct registers{.r10 = parse_argument(4),
+                                   .rdx = parse_argument(3),
+                                   .rsi = parse_argument(2),
+                                   .orig_rax = ParseNumber(GetWord(words, 0))};
+  if (!DescribeCall(Tracee(tid), registers)) return false;
+  const std::string path = ReadProcLink(pid, absl::StrCat("fd/", parse_argument(1))).value_or("");
+  return path.starts_with("pipe:") || path.starts_with("socket:");
+}
 
 std::optional<user_regs_struct> PrepareTransferContinuation(pid_t pid, const Tracee& tracee,
                                                             user_regs_struct registers,

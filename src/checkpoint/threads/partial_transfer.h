@@ -9,6 +9,10 @@
 
 namespace flockfork {
 
+// Whether thread `tid` of `pid`, which need not be traced, sleeps in a call that waits for all its
+// bytes to pass a pipe or a socket.
+bool IsBlockedInTransfer(pid_t pid, pid_t tid);
+
 // Writes the frame of flockfork_transfer_trampoline, and returns the registers with which the
 // thread enters it. Returns nothing if `registers` show no partial transfer. `query_address` is
 // Trampolines::query_address in the thread's process `pid`.
