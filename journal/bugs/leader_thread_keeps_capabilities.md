@@ -1,4 +1,4 @@
-# A clone's leader thread keeps its capabilities (open)
+# A clone's leader thread keeps its capabilities (fixed in part)
 
 Found by a tester (a model), area `documented`: `leader_thread_keeps_capabilities`.
 
@@ -7,8 +7,11 @@ Found by a tester (a model), area `documented`: `leader_thread_keeps_capabilitie
 
 **Cause.** These calls affect one thread, and a clone has an added leader thread.
 
-**Fix.** None was built. `libflockfork` could wrap the calls and have the leader repeat them, as glibc does for `setuid`. Raw system calls,
-and programs that load the library with `dlopen`, would bypass that. A leader that drops its capabilities at once would make glibc's
+**Fix.** `libflockfork` exports `capset`. After it, or the same call through `syscall`, the main thread waits until the leader has copied
+its capability sets.
+
+**Open.** Inline system calls, and programs that load the library with `dlopen`, as Python does, bypass that. `seccomp` is not repeated,
+because a second copy of the filter would fail a later `TSYNC`. A leader that drops its capabilities at once would make glibc's
 `setuid` abort, since that must succeed in every thread.
 
-**Test.** `tests/known_bugs/scripts/leader_thread_keeps_capabilities.sh` exits 1, and its control 0.
+**Tests.** `tests/state/dropped_capabilities.c` failed on the old code. `leader_thread_keeps_capabilities.sh`, in Python, is an expected failure.

@@ -11,7 +11,7 @@ flockfork_add_library(guest_calls SOURCES ${call_sources} LIBRARIES ff_base)
 
 add_library(flockfork SHARED ${call_sources}
   capture_child.cc clone_task_calls.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
-  epoll_restart.cc futex_retry.cc handler_calls.cc
+  capability_change.cc epoll_restart.cc futex_retry.cc handler_calls.cc
   hints.cc image_advice.cc own_mappings.cc process_calls.cc split_remap.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>

@@ -1,5 +1,7 @@
 #include "checkpoint/agent/leader_thread.h"
 
+#include <linux/capability.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
@@ -7,7 +9,10 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
+
+#include "process/raw_syscall.h"
 
 namespace flockfork {
 namespace {
@@ -18,21 +23,39 @@ LeaderThread leader;
 pthread_t leader_handle;
 pid_t clone_pid = 0;  // Differs from getpid() in a clone's fork(2) child, which lacks the thread.
 sem_t has_started;
-sem_t may_exit;
+sem_t may_exit;  // Also posted once for each of the requests below.
+std::atomic<int> capability_request_count = 0;
 // Has a value in the thread that forks. While that thread exists, the leader is not the last one.
 pthread_key_t caller_key;
 bool has_caller_key = false;
 
 void WaitForSemaphore(sem_t& semaphore) { TEMP_FAILURE_RETRY(sem_wait(&semaphore)); }
 
+// Returns false if CopyCapabilitiesToLeader has made no request.
+bool ServeCapabilityRequest() {
+  if (capability_request_count == 0) return false;
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, leader.main_tid};
+  __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3]{};
+  if (InvokeSyscall(SYS_capget, &header, &sets) == 0) {
+    header.pid = 0;
+    InvokeSyscall(SYS_capset, &header, &sets);
+  }
+  --capability_request_count;
+  InvokeSyscall(SYS_futex, &capability_request_count, FUTEX_WAKE_PRIVATE, 1);
+  return true;
+}
+
 void* RunLeaderThread(void* /*argument*/) {
   leader.tid = prctl(PR_GET_TID_ADDRESS, &leader.tid_address) == 0 ? gettid() : -errno;
   sem_post(&has_started);
-  WaitForSemaphore(may_exit);
+  do {
+    WaitForSemaphore(may_exit);
+  } while (ServeCapabilityRequest());
   // A clone's leader exits last, because its exit empties /proc/self. unshare(CLONE_THREAD) has no
   // effect, and fails with EINVAL if there is another thread.
   while (gettid() == getpid() && unshare(CLONE_THREAD) != 0 && errno == EINVAL) {
     poll(nullptr, 0, kExitCheckIntervalMs);
+    ServeCapabilityRequest();
   }
   return nullptr;
 }
@@ -53,6 +76,7 @@ LeaderThread StartLeaderThread() {
   if (const int error = NotifyLeaderAtThreadExit(); error != 0) return {.tid = -error};
   if (getpid() == clone_pid) return leader;
   leader = {.main_tid = getpid()};
+  capability_request_count = 0;
   sem_init(&has_started, /*pshared=*/0, /*value=*/0);
   sem_init(&may_exit, /*pshared=*/0, /*value=*/0);
   if (const int error = pthread_create(&leader_handle, nullptr, RunLeaderThread, nullptr);
@@ -73,5 +97,14 @@ void StopLeaderThread() {
 }
 
 void RetainLeaderThread() { clone_pid = leader.tid = getpid(); }
+
+void CopyCapabilitiesToLeader() {
+  if (clone_pid == 0 || getpid() != clone_pid || gettid() != leader.main_tid) return;
+  ++capability_request_count;
+  sem_post(&may_exit);
+  while (const int request_count = capability_request_count) {
+    InvokeSyscall(SYS_futex, &capability_request_count, FUTEX_WAIT_PRIVATE, request_count, 0);
+  }
+}
 
 }  // namespace flockfork

@@ -22,4 +22,7 @@ void StopLeaderThread();
 // In a clone: keeps the thread until all others have exited.
 void RetainLeaderThread();
 
+// In a clone's main thread: gives the leader that thread's capability sets. Async-signal-safe.
+void CopyCapabilitiesToLeader();
+
 }  // namespace flockfork
