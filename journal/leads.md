@@ -34,7 +34,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | `--readFilesCommand 'gunzip -c'` | Fixed: `test_aligner_accepts_its_command_for_gzip_files` |
 | | A renamed host file stays visible | Fixed: [earlier_output_stays_after_task_renames_it](bugs/earlier_output_stays_after_task_renames_it.md) |
 | | `O_RDONLY` with `O_CREAT` is not collected | Reproduced, and kept: the file is empty, and `flock(1)` needs it |
-| `memory` | `SIGBUS` with `MAP_HUGETLB` and no free huge page | Not tried: it needs a pool of huge pages |
+| `memory` | `SIGBUS` with `MAP_HUGETLB` and no free huge page | Not reproduced; see [hugetlb_refusal_names_wrong_cause](bugs/hugetlb_refusal_names_wrong_cause.md) |
 | | A memfd belongs to root | Fixed: [inherited_memfd_belongs_to_root](bugs/inherited_memfd_belongs_to_root.md) |
 | | An open deleted directory | Refused: [deleted_directory_fails_fork](bugs/deleted_directory_fails_fork.md) |
 | | `MSG_WAITALL` returns a partial count | Fixed in part: [fork_shortens_blocked_receive](bugs/fork_shortens_blocked_receive.md) |

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <optional>
 
 #include "base/socket_io.h"
 #include "guest/cluster_handle.h"
@@ -68,8 +69,13 @@ int CheckCall(const ff_cluster* cluster, const Call& call) {
   return 0;
 }
 
+// Only waits for other members, which have no effect until they return.
+bool IsCancellationPoint(const Call& call) {
+  return call.is_acknowledged || call.operation == Operation::kJoinClones;
+}
+
 int WaitForReply(DaemonConnection& connection, const Call& call, Deadline deadline) {
-  if (call.is_idempotent || call.is_acknowledged) {
+  if (IsCancellationPoint(call)) {
     const auto close_connection = [](void* context) {
       static_cast<DaemonConnection*>(context)->Close();
     };
@@ -139,6 +145,8 @@ bool HasOutageExpired() {
 
 CallResult ExecuteCall(const ff_cluster* cluster, const Call& call) {
   if (const int error = CheckCall(cluster, call); error != 0) return {error};
+  std::optional<CancellationGuard> cancellation_guard;
+  if (!IsCancellationPoint(call)) cancellation_guard.emplace();
   const Deadline deadline(call.timeout_ms);
   CallResult result = AttemptCall(*cluster, call, deadline);
   while (result.can_retry && !HasOutageExpired()) {

@@ -21,6 +21,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "fork_beside_discard",
     "fork_beside_mremap",
     "fork_handlers",
+    "hugetlb_memory",
     "mapped_writers",
     "moved_shared_memory",
     "nested_reverted_page",
@@ -286,3 +287,8 @@ def test_swapped_pages_are_not_zero_pages(create_pool, tmp_path):
     pool = create_pool(4, settings={"cache.enabled": False})
     output = run_program(pool, tmp_path, "swapped_memory")
     assert re.search(r"swapped pages: [1-9]\d* [1-9]", output), output
+
+
+@pytest.mark.emulated_only
+def test_hugetlb_memory_is_copied_or_refused_without_free_huge_pages(shared_pool, tmp_path):
+    run_program(shared_pool, tmp_path, "hugetlb_memory")

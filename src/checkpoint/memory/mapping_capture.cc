@@ -66,7 +66,7 @@ class GuestMemory : public ByteSource {
     if (read_bytes == destination.size()) return absl::OkStatus();
     return MakeRefusal(
         "%d bytes at address %#x must be copied and are unreadable; remove guard regions there, "
-        "and in a clone make shared and "
+        "provide free huge pages for MAP_HUGETLB memory, and in a clone make shared and "
         "MADV_DONTFORK memory readable before ff_fork",
         destination.size(), offset);
   }
