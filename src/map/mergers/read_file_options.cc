@@ -57,7 +57,7 @@ absl::StatusOr<std::vector<std::string>> TakeReadFileOptions(const ProcessDescri
     const std::string path = GetOptionValue(arguments, option);
     std::error_code error;
     if (path.empty() || is_directory(wrapper.LocateFile(path), error)) continue;
-    if (path.starts_with("/dev/fd/") || path.starts_with("/proc/")) {
+    if (path == "/dev/stdout" || path.starts_with("/dev/fd/") || path.starts_with("/proc/")) {
       return absl::InvalidArgumentError(absl::StrCat(
           option, " ", path, " names a descriptor of the program; use a file or a FIFO"));
     }
