@@ -131,6 +131,21 @@ def test_apptainer_image_file(site, image_directory, expected_records, tmp_path)
     assert report == dict.fromkeys(("parent", "clone", "restarted", "nested"), expected_results)
 
 
+def test_task_cannot_miss_a_file_below_a_fuse_root(site, tmp_path):
+    create_image_directory(tmp_path / "image", Path("/usr/bin/mawk"))
+    (tmp_path / "image/usr/lib64").symlink_to("lib")
+    (tmp_path / "image/usr/settings").write_text("label\n")
+    command = [find_apptainer(), "--silent", "build", tmp_path / "image.sif", tmp_path / "image"]
+    subprocess.run(command, check=True, env=site.pool.environment)
+    container = format_apptainer(site, tmp_path / "image.sif", "--compat")
+    for name, expected_status in [("missing", 0), ("settings", 1)]:
+        script = f'NR == 1 {{ getline label <"/usr/{name}" }} {{ print label $0 }}'
+        job = ["map", *MAP_OPTIONS, "--output=/dev/null", "--", *container, "mawk", script, "{}"]
+        result = site.run_command(*job, is_root=True, check=False)
+        assert result.returncode == expected_status, result.stderr
+    assert "/usr/settings" in result.stderr and "missing on a clone's host" in result.stderr
+
+
 def test_serve_watches_the_files_of_its_container(site, container_prefix, expected_records):
     command = ["serve", "contained", "--", *container_prefix, *MINIMAP2, "{}"]
     with site.pool.start_command(*command, **site.get_options()) as parent:

@@ -1,6 +1,13 @@
 #include "map/parent/opened_file_check.h"
 
 #include <absl/strings/match.h>
+#include <fcntl.h>
+#include <linux/nsfs.h>
+#include <linux/openat2.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -97,7 +104,38 @@ bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
                              });
 }
 
+// Only a process with one thread can enter a user namespace.
+absl::StatusOr<bool> HasFileInUserNamespace(int namespace_fd, int root_fd, const char* path) {
+  const pid_t pid = fork();
+  if (pid < 0) return MakeErrnoError("cannot look for %s in the container: fork failed", path);
+  if (pid == 0) {
+    setns(namespace_fd, CLONE_NEWUSER);
+    const open_how how{.flags = O_PATH, .resolve = RESOLVE_IN_ROOT};
+    const auto fd = static_cast<int>(syscall(SYS_openat2, root_fd, path, &how, sizeof how));
+    struct stat status {};
+    _exit(fstat(fd, &status) == 0 && S_ISREG(status.st_mode) ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  int wait_status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) != pid)
+    return MakeErrnoError("waitpid failed");
+  return wait_status == 0;
+}
+
 }  // namespace
+
+absl::Status CheckMissingContainerFiles(const std::filesystem::path& working_directory,
+                                        int mount_namespace_fd, int root_fd,
+                                        std::span<const OpenedFile> files) {
+  const UniqueFd user_namespace(ioctl(mount_namespace_fd, NS_GET_USERNS));
+  for (const OpenedFile& file : files) {
+    if (file.is_listed || file.is_link_lookup || !IsMissing(file)) continue;
+    const std::string path = working_directory / file.path;
+    FF_ASSIGN_OR_RETURN(const bool has_file,
+                        HasFileInUserNamespace(user_namespace.Get(), root_fd, path.c_str()));
+    if (has_file) return MakeOpenedFileError(file.path, "is missing on a clone's host");
+  }
+  return absl::OkStatus();
+}
 
 absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
                                     std::span<const OpenedFile> files) {
