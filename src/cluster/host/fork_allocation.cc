@@ -10,8 +10,7 @@ namespace flockfork {
 namespace {
 
 Resources ComputeDemand(const ForkUsage& usage) {
-  // The snapshot shares the parent's memory, which no clone may be promised.
-  if (usage.has_snapshot) return {usage.demand.image_bytes, 0, 1};
+  if (usage.has_snapshot) return ComputeSnapshotResources(usage.demand);
   if (usage.clone_count == 0 && !usage.IsStandby()) return {};
   Resources demand =
       ComputeForkResources(usage.demand, usage.clone_count - usage.ended_clone_count);

@@ -52,6 +52,11 @@ Resources ComputeForkResources(const CloneDemand& demand, uint32_t clone_count) 
           .stated_core_count = clone_count * uint64_t{demand.core_count}};
 }
 
+// The snapshot shares the parent's memory, which no clone may be promised.
+Resources ComputeSnapshotResources(const CloneDemand& demand) {
+  return {.memory_bytes = demand.image_bytes, .fork_count = 1};
+}
+
 void HostUsage::AddClone(const CloneDemand& demand) {
   AddResources(ComputeForkResources(demand, 1), {.parent_key = demand.parent_key});
 }

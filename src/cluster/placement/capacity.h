@@ -50,6 +50,8 @@ struct CloneDemand {
 
 // Returns the needs of a fork with `clone_count` clones on one host. A standby has none.
 Resources ComputeForkResources(const CloneDemand& demand, uint32_t clone_count);
+// What a committed fork takes on its parent's host.
+Resources ComputeSnapshotResources(const CloneDemand& demand);
 
 // The sum of the allocations of one host.
 class HostUsage {

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/placement/delay_scheduling.h"
 
@@ -23,6 +24,7 @@ FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolO
                            HostPredicate is_hold_suspended)
     : hosts_(hosts), is_hold_suspended_(std::move(is_hold_suspended)) {
   for (const auto& [fork_id, fork] : forks) {
+    if (fork.is_committed || !fork.granted_host_names.empty()) AddParent(fork);
     for (const std::string& name : fork.host_names) usage_[name].AddClone(fork.placement.demand);
     for (const std::string& name : fork.granted_host_names)
       usage_[name].AddClone(fork.placement.demand);
@@ -82,6 +84,19 @@ std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
   return candidates;
 }
 
+bool FreeCapacity::WouldParentDisplaceHold(const ForkOccupancy& fork) const {
+  const auto limit = overdue_hold_fork_limits_.find(fork.parent_host_name);
+  return limit != overdue_hold_fork_limits_.end() &&
+         GetHostUsage(usage_, limit->first).GetTotal().fork_count >= limit->second;
+}
+
+void FreeCapacity::AddParent(const ForkOccupancy& fork) {
+  const std::string& name = fork.parent_host_name;
+  if (name.empty()) return;
+  usage_[name].AddResources(ComputeSnapshotResources(fork.placement.demand), {});
+  if (!HasRoom(name, {})) open_hosts_.erase(name);
+}
+
 void FreeCapacity::AddClone(const std::string& host_name, const CloneDemand& demand) {
   usage_[host_name].AddClone(demand);
   if (!HasRoom(host_name, {})) open_hosts_.erase(host_name);
@@ -131,6 +146,14 @@ bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t ela
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);
   for (const Candidate& candidate : candidates) HoldHost(request.fork_id, candidate, demand);
+  if (!is_overdue) return true;
+  const std::vector<std::string>& held_names = holds_[request.fork_id].host_names;
+  const std::set<std::string_view> names(held_names.begin(), held_names.end());
+  for (const proto::HostRecord& record : hosts_) {
+    const std::string& name = record.host().name();
+    if (names.contains(name) && !is_hold_suspended_(name))
+      overdue_hold_fork_limits_[name] = GetHostCapacity(record).fork_count;
+  }
   return true;
 }
 

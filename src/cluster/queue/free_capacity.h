@@ -23,6 +23,7 @@ struct ForkOccupancy {
   uint32_t restart_count = 0;                   // Its lost clones that have no new host yet.
   bool is_elastic = false;                      // Its restarts can wait without a limit.
   std::vector<std::string> standby_host_names;  // Those without one of its clones.
+  std::string parent_host_name;                 // Empty once that host is lost.
 };
 
 using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.
@@ -41,6 +42,12 @@ class FreeCapacity {
   std::vector<Candidate> RankFreeHosts(const QueueRequest& request, const ForkOccupancy& fork,
                                        uint32_t elapsed_delay_count) const;
 
+  // Hosts never refuse a parent, so the start of `fork` could take the room that its parent's host
+  // keeps for an overdue request. Tells whether it would exceed max_fork_count there.
+  bool WouldParentDisplaceHold(const ForkOccupancy& fork) const;
+
+  // Adds the snapshot, which the parent's host counts from the commit.
+  void AddParent(const ForkOccupancy& fork);
   void AddClone(const std::string& host_name, const CloneDemand& demand);
   // If too few hosts have room, holds all usable ones.
   void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork);
@@ -63,6 +70,7 @@ class FreeCapacity {
   const std::span<const proto::HostRecord> hosts_;
   PoolUsage usage_;
   HostHolds holds_;
+  std::map<std::string, uint32_t> overdue_hold_fork_limits_;  // By host name.
   const HostPredicate is_hold_suspended_;
   // The capacity of each host with room for the smallest possible clone. Few in a full pool.
   std::map<std::string, Resources> open_hosts_;

@@ -142,6 +142,9 @@ class Evaluation {
     const QueueRequest& request = contender.request;
     const bool is_first_grant = contender.granted_hosts.empty();
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
+    const bool adds_parent =
+        is_first_grant && !contender.fork.is_committed && contender.fork.granted_host_names.empty();
+    if (adds_parent && capacity_.WouldParentDisplaceHold(contender.fork)) return false;
     if (!HasFreeHosts(contender, host_count)) {
       if (is_first_grant && !contender.fork.is_committed &&
           contender.bypass_counts.as_oldest_of_group >= host_count) {
@@ -150,6 +153,7 @@ class Evaluation {
       }
       return false;
     }
+    if (adds_parent) capacity_.AddParent(contender.fork);
     for (uint32_t index = 0; index < host_count; ++index) {
       contender.granted_hosts.push_back(TakeNextHost(contender));
       capacity_.AddClone(contender.granted_hosts.back().name(), request.placement.demand);

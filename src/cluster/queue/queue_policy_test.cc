@@ -127,6 +127,23 @@ TEST(QueuePolicyTest, WideForkOfTheBusiestUserDoesNotStarve) {
   EXPECT_GT(pool.jobs[wide_id].start_step, 7);
 }
 
+TEST(QueuePolicyTest, ParentsOfSmallForksDoNotStarveAWideFork) {
+  SimulatedPool pool(5);
+  for (proto::HostRecord& host : pool.hosts) host.set_max_fork_count(1);
+  const auto submit_job = [&pool](const SimulatedPool::Job& job, int parent_index) {
+    std::string fork_id = pool.SubmitJob(job);
+    const std::string host_name = std::to_string(parent_index);
+    pool.forks[fork_id].parent_host_name = host_name;
+    pool.requests[fork_id].placement.excluded_hosts = {host_name};
+    return fork_id;
+  };
+  for (int index = 0; index < 200; ++index) submit_job({.work = 2 + index % 3}, 1 + index % 4);
+  pool.RunSteps(1);
+  const std::string wide_id = submit_job({.uid = 1, .min_clone_count = 4}, 0);
+  pool.RunSteps(60);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 1);
+}
+
 TEST(QueuePolicyTest, ForkThatExceedsThePoolHoldsNoHostAndHidesNoWideFork) {
   SimulatedPool pool(4);
   pool.SubmitJob({.min_clone_count = 5});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/memory_servers.h"
 #include "cluster/member/member_rules.h"
 #include "cluster/placement/live_placement.h"
 
@@ -26,6 +27,8 @@ ForkOccupancy DescribeOccupancy(const ForkState& state) {
                      .is_committed = state.IsCommitted(),
                      .placement = MakePlacementRequest(record),
                      .is_elastic = record.is_elastic()};
+  if (IsListedServer(record, record.parent_host()))
+    fork.parent_host_name = record.parent_host().name();
   if (state.has_coordinator) {
     fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
   }

@@ -73,6 +73,21 @@ TEST_F(QueueViewTest, StandbyWithoutACloneOccupiesMemory) {
   EXPECT_FALSE(capacity.HasRoom("host2", {.memory_bytes = 500 << 20}));
 }
 
+TEST_F(QueueViewTest, ParentCountsAgainstMaxForkCountOnlyFromTheCommit) {
+  proto::HostRecord host;
+  host.mutable_host()->set_name("host0");
+  host.set_memory_bytes(1000 << 20);
+  host.set_max_fork_count(1);
+  *record_.mutable_parent_host() = *record_.add_memory_servers() = host.host();
+  for (const auto phase : {proto::ForkRecord::QUEUED, proto::ForkRecord::COMMITTED}) {
+    record_.set_phase(phase);
+    PutValue(GetRecordKey("a"), record_);
+    view_.PrepareInput(now_);
+    EXPECT_EQ(FreeCapacity({&host, 1}, view_.GetOccupancy(), nullptr).HasRoom("host0", {}),
+              phase == proto::ForkRecord::QUEUED);
+  }
+}
+
 TEST_F(QueueViewTest, RefusingHostIsExcludedOnlyUntilTheRetry) {
   PutValue(key_, EncodeQueueRequest({.fork_id = "a",
                                      .placement = {.excluded_hosts = {"host0"}},
