@@ -125,12 +125,12 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
   placement.excluded_hosts.insert(fork.host_names.begin(), fork.host_names.end());
   placement.excluded_hosts.insert(fork.granted_host_names.begin(), fork.granted_host_names.end());
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
-  if (std::ranges::count(candidates, false, &Candidate::is_full) >= fork.restart_count) {
-    KeepLeastLoadedHosts(candidates, fork.restart_count);
-  }
-  for (const Candidate& candidate : candidates) {
+  // That round has failed, so a host that appears to have room may have refused.
+  KeepLeastLoadedHosts(candidates, candidates.size());
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const Candidate& candidate = candidates[index];
     // Any other restart ends at its timeout, and so cannot cause a deadlock.
-    if (candidate.is_full && fork.is_elastic) {
+    if ((candidate.is_full || index >= fork.restart_count) && fork.is_elastic) {
       HoldHost(fork_id, candidate, placement.demand);
     } else {
       AddClone(candidate.host.name(), placement.demand);

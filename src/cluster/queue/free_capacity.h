@@ -49,7 +49,7 @@ class FreeCapacity {
   // Adds the snapshot, which the parent's host counts from the commit.
   void AddParent(const ForkOccupancy& fork);
   void AddClone(const std::string& host_name, const CloneDemand& demand);
-  // If too few hosts have room, holds all usable ones.
+  // Once a round of restarts has found too few hosts with room, holds all usable ones.
   void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
   // clones do not take what becomes free there. Returns false if the pool has too few usable hosts.

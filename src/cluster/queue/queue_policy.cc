@@ -201,6 +201,8 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
   const auto has_ended = [&](const auto& entry) { return !forks.contains(entry.first); };
   absl::erase_if(bypass_counts_, has_ended);
   absl::erase_if(delays_, has_ended);
+  absl::erase_if(last_grants_, has_ended);
+  for (const WaitingRequest& waiting : requests) UncountRefusedGrant(*waiting.request);
   std::vector<Contender> contenders;
   contenders.reserve(requests.size());
   for (const auto& [request, is_anticipated] : requests) {
@@ -231,14 +233,40 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     clone_count += contenders[index].granted_hosts.size();
   }
   if (clone_count == 0) return grants;
+  const auto bypassed = std::make_shared<BypassedForkIds>();
+  for (const auto& [index, grant] : grants) {
+    const QueueRequest& request = contenders[index].request;
+    last_grants_[request.fork_id] = {request.failed_start_count, grant, bypassed};
+  }
   for (const Contender* contender :
        ListBypassedForks(contenders, [](const Contender&) { return size_t{0}; })) {
     bypass_counts_[contender->request.fork_id].as_oldest_of_user += clone_count;
+    bypassed->oldest_of_user.push_back(contender->request.fork_id);
   }
   for (const Contender* contender : ListBypassedForks(contenders, HashConstraints)) {
     bypass_counts_[contender->request.fork_id].as_oldest_of_group += clone_count;
+    bypassed->oldest_of_group.push_back(contender->request.fork_id);
   }
   return grants;
+}
+
+void QueuePolicy::UncountRefusedGrant(const QueueRequest& request) {
+  const auto last = last_grants_.find(request.fork_id);
+  if (last == last_grants_.end() || request.failed_start_count <= last->second.failed_start_count)
+    return;
+  const uint64_t refusal_count =
+      std::ranges::count_if(last->second.grant.hosts(), [&](const proto::HostReference& host) {
+        return std::ranges::count(request.refusing_hosts, host.name()) > 0;
+      });
+  const auto subtract_refusals = [&](const auto& fork_ids, uint64_t BypassCounts::*field) {
+    for (const std::string& fork_id : fork_ids) {
+      if (const auto counts = bypass_counts_.find(fork_id); counts != bypass_counts_.end())
+        counts->second.*field -= std::min(counts->second.*field, refusal_count);
+    }
+  };
+  subtract_refusals(last->second.bypassed->oldest_of_user, &BypassCounts::as_oldest_of_user);
+  subtract_refusals(last->second.bypassed->oldest_of_group, &BypassCounts::as_oldest_of_group);
+  last_grants_.erase(last);
 }
 
 uint32_t QueuePolicy::ColdHostDelays::CountElapsed(TimePoint now) const {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -54,6 +55,22 @@ class QueuePolicy {
     Duration length;
   };
 
+  // The forks whose counts the grants of one evaluation have raised.
+  struct BypassedForkIds {
+    std::vector<std::string> oldest_of_user;
+    std::vector<std::string> oldest_of_group;
+  };
+
+  struct CountedGrant {
+    uint32_t failed_start_count = 0;  // Of the request.
+    proto::HostGrant grant;
+    std::shared_ptr<const BypassedForkIds> bypassed;
+  };
+
+  // A host that has refused its clone has bypassed no fork.
+  void UncountRefusedGrant(const QueueRequest& request);
+
+  absl::flat_hash_map<std::string, CountedGrant> last_grants_;    // By fork ID.
   absl::flat_hash_map<std::string, BypassCounts> bypass_counts_;  // By fork ID.
   absl::flat_hash_map<std::string, ColdHostDelays> delays_;       // By fork ID.
   HoldTimer hold_timer_;

@@ -343,6 +343,35 @@ TEST(QueuePolicyTest, SmallClonesDoNotTakeTheCoresThatARestartWaitsFor) {
   EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
 }
 
+TEST(QueuePolicyTest, RestartWhoseRoundHasFailedHoldsEveryHost) {
+  for (const bool is_elastic : {false, true}) {
+    SimulatedPool pool(2);
+    const QueueRequest& request = pool.requests[pool.SubmitJob({})];
+    pool.forks["lost"] = {.is_committed = true,
+                          .placement = request.placement,
+                          .restart_count = 1,
+                          .is_elastic = is_elastic};
+    const std::vector<WaitingRequest> requests = {{&request}};
+    EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).empty());
+    size_t grant_count = 0;
+    for (TimePoint now; now < TimePoint(20s); now += 1s)
+      grant_count += pool.policy.GrantHosts(pool.hosts, pool.forks, requests, now).size();
+    EXPECT_EQ(grant_count > 0, is_elastic);  // Only such a restart can wait forever.
+  }
+}
+
+TEST(QueuePolicyTest, RefusedGrantsMakeNoForkOverdue) {
+  SimulatedPool pool(2);
+  pool.forks["running"] = {.owner_uid = 1, .is_committed = true, .host_names = {"0"}};
+  const QueueRequest& busy = pool.requests[pool.SubmitJob({.uid = 1})];
+  QueueRequest& idle = pool.requests[pool.SubmitJob({.uid = 2})];
+  const std::vector<WaitingRequest> requests = {{&busy}, {&idle}};
+  for (; idle.failed_start_count < 20; ++idle.failed_start_count) {
+    ASSERT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).contains(1));
+    idle.refusing_hosts = {"1"};
+  }
+}
+
 TEST(QueuePolicyTest, OverdueForkIsNotBypassedOnAHostThatItDoesNotPrefer) {
   SimulatedPool pool(2);
   for (proto::HostRecord& host : pool.hosts) host.set_max_clone_count(2);
