@@ -49,32 +49,54 @@ absl::Status Retention::RemoveExpiredForks(int64_t now_unix_us, const std::stop_
   return absl::OkStatus();
 }
 
-absl::Status Retention::FailOrphanedForks(const std::vector<proto::ForkSummary>& forks) {
+absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary>& forks) {
   constexpr Duration kHostLossTimeout = 5min;  // A daemon can outlive its lease.
   auto previous_loss_times = std::exchange(host_loss_times_, {});
   ForkStore store(context_.etcd);
   for (const proto::ForkSummary& summary : forks) {
     if (summary.state() != proto::ForkSummary::RUNNING) continue;
     const std::string& fork_id = summary.fork_id();
-    const auto host = context_.hosts.FindKnownHost(summary.parent_host(), GetEtcdDeadline());
+    const auto fork = store.ReadMember(fork_id, /*member_id=*/0, GetEtcdDeadline());
+    if (absl::IsUnavailable(fork.status())) return fork.status();
+    if (!fork.ok()) continue;
+    const proto::TaskOwner& owner = fork->record.task_owner();
+    const auto host = context_.hosts.FindKnownHost(owner.host().name(), GetEtcdDeadline());
     if (!absl::IsNotFound(host.status())) FF_RETURN_IF_ERROR(host.status());
-    bool is_lost = !host.ok();
-    if (!context_.hosts.FindLiveHost(summary.parent_host(), GetEtcdDeadline()).ok()) {
+    OwnerState owner_state = proto::ReadOwnerStateReply::RUNNING;
+    if (!host.ok()) {
+      owner_state = proto::ReadOwnerStateReply::EXITED;
+    } else if (!context_.hosts.FindLiveHost(host->name(), GetEtcdDeadline()).ok()) {
       host_loss_times_[fork_id] = previous_loss_times.emplace(fork_id, Clock::now()).first->second;
-      is_lost |= Clock::now() - host_loss_times_[fork_id] > kHostLossTimeout;
+      if (Clock::now() - host_loss_times_[fork_id] > kHostLossTimeout)
+        owner_state = proto::ReadOwnerStateReply::EXITED;
+    } else if (host->incarnation() != owner.host().incarnation()) {
+      owner_state = ReadOwnerState(*host, fork->record);
     }
-    const auto fail_fork = [&](proto::ForkRecord& record) {
-      if (record.task_outcome() != proto::ForkRecord::AWAITING_OWNER ||
-          (!is_lost && host->incarnation() == record.parent_host().incarnation())) {
-        return false;
-      }
-      record.set_task_outcome(proto::ForkRecord::OWNER_FAILED);
+    if (owner_state == proto::ReadOwnerStateReply::RUNNING) continue;
+    const auto decide_fork = [owner_state](proto::ForkRecord& record) {
+      if (owner_state == proto::ReadOwnerStateReply::EXITED) return AbandonTaskOutcome(record);
+      if (!IsTaskOutcomePending(record)) return false;
+      record.set_task_outcome(proto::ForkRecord::TASKS_COMPLETE);
       return true;
     };
-    store.UpdateRecord(fork_id, fail_fork, GetEtcdDeadline())
+    store.UpdateRecord(fork_id, decide_fork, GetEtcdDeadline())
         .IgnoreError();  // The next pass retries.
   }
   return absl::OkStatus();
+}
+
+Retention::OwnerState Retention::ReadOwnerState(const proto::HostReference& host,
+                                                const proto::ForkRecord& record) const {
+  if (record.task_owner().start_id().empty()) return proto::ReadOwnerStateReply::EXITED;
+  proto::ReadOwnerStateRequest request;
+  request.set_fork_id(record.fork_id());
+  *request.mutable_owner() = record.task_owner();
+  grpc::ClientContext call;
+  SetDeadline(call, Clock::now() + kProcessLookupTimeout);
+  proto::ReadOwnerStateReply reply;
+  proto::Control::Stub stub(context_.channels.GetChannel(host));
+  return stub.ReadOwnerState(&call, request, &reply).ok() ? reply.state()
+                                                          : proto::ReadOwnerStateReply::RUNNING;
 }
 
 absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now_unix_us) {
@@ -83,7 +105,7 @@ absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now
     return fork.phase() != proto::ForkRecord::FINISHED &&
            fork.phase() != proto::ForkRecord::ABORTED;
   });
-  FF_RETURN_IF_ERROR(FailOrphanedForks(forks));
+  FF_RETURN_IF_ERROR(DecideOrphanedForks(forks));
   std::ranges::sort(forks, std::greater(), &proto::ForkSummary::finished_unix_us);
   std::vector<std::string> fork_ids;
   // Failed calls, which are not listed, must not displace forks.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "admin/host_context.h"
+#include "proto/control.pb.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
@@ -28,9 +29,14 @@ class Retention {
   absl::Status CompactHistory(TimePoint now);
 
  private:
+  using OwnerState = proto::ReadOwnerStateReply::State;
+
   absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us);
-  // Fails those of `forks` that await an outcome from a daemon that has ended.
-  absl::Status FailOrphanedForks(const std::vector<proto::ForkSummary>& forks);
+  // Sets the task_outcome of those of `forks` that await it from a daemon that has ended.
+  absl::Status DecideOrphanedForks(const std::vector<proto::ForkSummary>& forks);
+  // Returns RUNNING also if `host` does not answer.
+  OwnerState ReadOwnerState(const proto::HostReference& host,
+                            const proto::ForkRecord& record) const;
   absl::StatusOr<bool> IsInUse(const ForkState& fork) const;
   absl::StatusOr<bool> MayHoldHandle(const ForkState& fork) const;
 

@@ -7,5 +7,7 @@ namespace flockfork {
 
 // Beside the guest socket. Each link is named by its fork ID.
 inline constexpr char kReleaseMarkerDirectoryName[] = "handles";
+// After a fork ID, names the link by which the owner of the fork's task queue confirms its outputs.
+inline constexpr char kConfirmationMarkerSuffix[] = ".confirmation";
 
 }  // namespace flockfork

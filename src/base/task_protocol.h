@@ -10,6 +10,9 @@
 // After the last output of a queue with kAwaitConfirmationFlag: ends the clones, but leaves the
 // fork running until the confirmation. Not public API.
 extern "C" int ff_defer_task_outcome(ff_cluster* cluster);
+// Call it before the confirmation. It lets `fork_id` succeed even if the queue's daemon has ended.
+// Not public API.
+extern "C" void ff_set_confirmation_marker(const char* fork_id);
 
 namespace flockfork::task_protocol {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/release_marker.h"
 #include "base/status.h"
 #include "cluster/host/parent_member.h"
 #include "cluster/host/release_markers.h"
@@ -39,6 +40,8 @@ absl::Status TryRecoverAllParents(const ClusterContext& context, ForkTable& tabl
                       ForkCatalog(context.forks.GetEtcdClient()).ListSummaries(GetStoreDeadline()));
   std::ranges::reverse(forks);
   for (const proto::ForkSummary& fork : forks) {
+    if (fork.state() == proto::ForkSummary::RUNNING)
+      removed_fork_ids.erase(fork.fork_id() + kConfirmationMarkerSuffix);
     if (fork.parent_host() != context.this_host.name()) continue;
     removed_fork_ids.erase(fork.fork_id());
     absl::Status status = RecoverParentIfRunning(context, table, fork.fork_id());

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "base/release_marker.h"
+#include "base/task_protocol.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/malloc_ptr.h"
@@ -45,11 +46,11 @@ HandleEntry* FindEntry(bool is_open) {
   return FindEntry(is_open, [](const HandleEntry&) { return true; });
 }
 
-void SetReleaseMarker(const char* fork_id) {
+void SetReleaseMarker(const char* fork_id, const char* suffix = "") {
   const std::string_view socket_path = GetLocalSocketPath();
   char path[PATH_MAX];
-  snprintf(path, sizeof path, "%.*s%s/%s", static_cast<int>(socket_path.rfind('/') + 1),
-           socket_path.data(), kReleaseMarkerDirectoryName, fork_id);
+  snprintf(path, sizeof path, "%.*s%s/%s%s", static_cast<int>(socket_path.rfind('/') + 1),
+           socket_path.data(), kReleaseMarkerDirectoryName, fork_id, suffix);
   const timespec times[2] = {};
   utimensat(AT_FDCWD, path, times, AT_SYMLINK_NOFOLLOW);
 }
@@ -81,6 +82,10 @@ void ReportExit(int exit_status, void* /*argument*/) {
 }
 
 }  // namespace
+
+extern "C" void ff_set_confirmation_marker(const char* fork_id) {
+  SetReleaseMarker(fork_id, kConfirmationMarkerSuffix);
+}
 
 // ff_fork calls this under its lock.
 void NoteParentHandleOpened(const char* fork_id) {

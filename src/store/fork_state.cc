@@ -21,17 +21,21 @@ size_t ForkState::CountClones(proto::MemberRecord::State state) const {
       [state](const proto::MemberRecord& clone) { return clone.state() == state; });
 }
 
+bool ForkState::AwaitsOwner() const {
+  return record.task_outcome() == proto::ForkRecord::AWAITING_OWNER ||
+         (record.task_outcome() == proto::ForkRecord::TASKS_FINISHED &&
+          CountClones(proto::MemberRecord::FAILED) > 0);
+}
+
 proto::ForkSummary::State ForkState::GetOverallState() const {
   const bool is_aborted = record.phase() == proto::ForkRecord::ABORTED;
-  if (record.task_outcome() == proto::ForkRecord::AWAITING_OWNER)
-    return proto::ForkSummary::RUNNING;
+  if (AwaitsOwner()) return proto::ForkSummary::RUNNING;
   if (!is_aborted && (!IsCommitted() || CountClones(proto::MemberRecord::RUNNING) > 0)) {
     return proto::ForkSummary::RUNNING;
   }
-  const bool has_succeeded =
-      !is_aborted && record.task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME
-          ? CountClones(proto::MemberRecord::FAILED) == 0
-          : record.task_outcome() == proto::ForkRecord::TASKS_COMPLETE;
+  const bool has_succeeded = !is_aborted && !IsTaskOutcomeFinal(record)
+                                 ? CountClones(proto::MemberRecord::FAILED) == 0
+                                 : record.task_outcome() == proto::ForkRecord::TASKS_COMPLETE;
   return has_succeeded ? proto::ForkSummary::SUCCEEDED : proto::ForkSummary::FAILED;
 }
 
@@ -45,6 +49,24 @@ std::optional<uint32_t> FindRunningClone(const ForkState& state) {
 bool IsLaunching(const proto::ForkRecord& record) {
   return record.phase() == proto::ForkRecord::PREPARING ||
          record.phase() == proto::ForkRecord::QUEUED;
+}
+
+bool IsTaskOutcomePending(const proto::ForkRecord& record) {
+  return record.task_outcome() == proto::ForkRecord::AWAITING_OWNER ||
+         record.task_outcome() == proto::ForkRecord::TASKS_FINISHED;
+}
+
+bool IsTaskOutcomeFinal(const proto::ForkRecord& record) {
+  return record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME &&
+         !IsTaskOutcomePending(record);
+}
+
+bool AbandonTaskOutcome(proto::ForkRecord& record) {
+  if (!IsTaskOutcomePending(record)) return false;
+  record.set_task_outcome(record.task_outcome() == proto::ForkRecord::AWAITING_OWNER
+                              ? proto::ForkRecord::OWNER_FAILED
+                              : proto::ForkRecord::NO_TASK_OUTCOME);
+  return true;
 }
 
 absl::Status MakeAbortError(const proto::ForkRecord& record) {

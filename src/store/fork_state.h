@@ -30,6 +30,8 @@ struct ForkState {
   // True if the fork is aborted, finished or removed.
   bool HasEnded() const;
   size_t CountClones(proto::MemberRecord::State state) const;
+  // True if the fork stays RUNNING, whatever its clones do, until task_outcome changes.
+  bool AwaitsOwner() const;
   // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
   proto::ForkSummary::State GetOverallState() const;
 };
@@ -39,6 +41,14 @@ std::optional<uint32_t> FindRunningClone(const ForkState& state);
 
 // True in the phases before the commit or the abort.
 bool IsLaunching(const proto::ForkRecord& record);
+
+// NO_TASK_OUTCOME is neither pending nor final.
+bool IsTaskOutcomePending(const proto::ForkRecord& record);
+bool IsTaskOutcomeFinal(const proto::ForkRecord& record);
+
+// Replaces a pending task_outcome with that of an owner that has failed. Returns false if none is
+// pending.
+bool AbandonTaskOutcome(proto::ForkRecord& record);
 
 inline bool IsKilledByRequest(const proto::ForkRecord& record) {
   return record.is_killed() && record.kill_cause() == proto::ForkRecord::KILL_REQUEST;

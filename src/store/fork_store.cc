@@ -92,7 +92,11 @@ absl::StatusOr<std::optional<etcd::Comparison>> RequireUndecidedOutcome(const Fo
                                     record.task_outcome() == state.record.task_outcome())) {
     return std::nullopt;
   }
-  if (state.record.task_outcome() == ForkRecord::AWAITING_OWNER &&
+  // A fork that is final with TASKS_FINISHED has only succeeded clones, so it has the same state
+  // without an outcome.
+  const bool is_withdrawal = state.record.task_outcome() == ForkRecord::TASKS_FINISHED &&
+                             record.task_outcome() == ForkRecord::NO_TASK_OUTCOME;
+  if ((state.AwaitsOwner() || is_withdrawal) &&
       record.clone_hosts_size() == state.record.clone_hosts_size())
     return std::nullopt;
   const std::optional<uint32_t> clone_id = FindRunningClone(state);
@@ -298,9 +302,8 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline,
       record.set_phase(ForkRecord::ABORTED);
       record.set_abort_reason("killed");
       record.set_finished_unix_us(GetUnixMicroseconds());
-    } else if (record.task_outcome() == ForkRecord::AWAITING_OWNER &&
-               cause == ForkRecord::KILL_REQUEST) {
-      record.set_task_outcome(ForkRecord::OWNER_FAILED);
+    } else if (IsTaskOutcomePending(record) && cause == ForkRecord::KILL_REQUEST) {
+      AbandonTaskOutcome(record);
     } else if (record.phase() != ForkRecord::COMMITTED || record.is_killed()) {
       return false;
     }

@@ -110,6 +110,29 @@ TEST_F(ForkStoreTest, TaskOutcomeDoesNotChangeAStateThatBecomesFinalDuringTheUpd
   EXPECT_EQ(ReadFork().GetOverallState(), proto::ForkSummary::FAILED);
 }
 
+TEST_F(ForkStoreTest, FinishedTasksLeaveOnlyAForkWithAFailedCloneUndecided) {
+  const auto set_outcome = [this](const std::string& fork_id, ForkRecord::TaskOutcome outcome) {
+    const auto mutate = [outcome](ForkRecord& record) {
+      record.set_task_outcome(outcome);
+      return true;
+    };
+    store_.UpdateRecord(fork_id, mutate, deadline_).IgnoreError();
+    return GetValue(store_.ReadFork(fork_id, deadline_)).GetOverallState();
+  };
+  for (const char* fork_id : {"f", "g"}) {
+    CreateFork(MakeTestRecord(fork_id, 1));
+    EXPECT_EQ(set_outcome(fork_id, ForkRecord::TASKS_FINISHED), proto::ForkSummary::RUNNING);
+  }
+  EXPECT_EQ(GetValue(store_.FailRunningClones("f", "crashed", deadline_)).GetOverallState(),
+            proto::ForkSummary::RUNNING);
+  EXPECT_EQ(set_outcome("f", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::FAILED);
+  EXPECT_EQ(set_outcome("f", ForkRecord::TASKS_FINISHED), proto::ForkSummary::FAILED);
+
+  ASSERT_OK(store_.WriteMember("g", 1, MakeSucceededClone(), 0, 0, deadline_).status());
+  EXPECT_EQ(set_outcome("g", ForkRecord::AWAITING_OWNER), proto::ForkSummary::SUCCEEDED);
+  EXPECT_EQ(set_outcome("g", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::SUCCEEDED);
+}
+
 TEST_F(ForkStoreTest, ConcurrentUpdatesAllTakeEffect) {
   CreateFork(MakeTestRecord("f", 1));
   const auto set_bit = [](size_t index, const ForkRecord&, MemberRecord& member) {

@@ -80,9 +80,11 @@ class TaskQueue::WorkerHandler : public TaskStream::Handler {
 };
 
 TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
-                     const ff_task_queue_options& options, bool is_standalone)
+                     const ff_task_queue_options& options, bool is_standalone,
+                     proto::TaskOwner owner)
     : context_(context),
       recorder_(recorder),
+      owner_(std::move(owner)),
       max_input_bytes_(options.max_input_bytes != 0 ? options.max_input_bytes
                                                     : kDefaultMaxInputBytes),
       flags_(options.flags),
@@ -289,7 +291,7 @@ void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,
   const WorkerHello& hello = workers_.at(worker_id).hello;
   const bool is_cancelled = header.type == FrameType::kFailure;
   // An owner that confirms its outputs has accepted the cancellation.
-  has_cancelled_task_ |= is_cancelled && (flags_ & task_protocol::kAwaitConfirmationFlag) == 0;
+  has_cancelled_task_ |= is_cancelled && !RequiresConfirmation();
   const int64_t now_unix_us = GetUnixMicroseconds();
   task_protocol::OutputHeader output{
       .task_id = header.task_id,
@@ -313,6 +315,8 @@ TimePoint TaskQueue::RunDueActions() {
 }
 
 TimePoint TaskQueue::UpdateWorkers() {
+  if (AreAllTasksFinished() && !std::exchange(has_announced_last_task_, true))
+    completion_event_.Notify();
   if (retains_workers_ && end_reason_.ok() && AreOutputsConfirmed()) {
     completion_event_.Notify();
     return TimePoint::max();
@@ -413,6 +417,12 @@ bool TaskQueue::IsComplete() const {
   return AreOutputsConfirmed();
 }
 
+bool TaskQueue::AwaitsCompletion() const {
+  const absl::MutexLock lock(&mutex_);
+  return AreAllTasksFinished() && !has_cancelled_task_ && !AreOutputsConfirmed() &&
+         end_reason_.ok();
+}
+
 proto::ForkRecord::TaskOutcome TaskQueue::GetOutcome() const {
   const absl::MutexLock lock(&mutex_);
   if (is_outcome_deferred_)
@@ -425,6 +435,11 @@ void TaskQueue::ReleaseWorkers() {
   const absl::MutexLock lock(&mutex_);
   retains_workers_ = false;
   UpdateWorkers();
+}
+
+bool TaskQueue::RetainsWorkers() const {
+  const absl::MutexLock lock(&mutex_);
+  return retains_workers_;
 }
 
 bool TaskQueue::HasActiveWorker() const {
@@ -453,7 +468,7 @@ bool TaskQueue::IsInputFull() const {
 }
 
 bool TaskQueue::AreAllOutputsTaken() const {
-  return scheduler_.IsClosed() && inputs_.empty() && outputs_.GetBacklog().ready_bytes == 0;
+  return AreAllTasksFinished() && outputs_.GetBacklog().ready_bytes == 0;
 }
 
 }  // namespace flockfork

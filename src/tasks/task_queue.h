@@ -20,7 +20,9 @@ class TimelineRecorder;
 class TaskQueue : private TaskScheduler::Listener {
  public:
   TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
-            const ff_task_queue_options& options, bool is_standalone);
+            const ff_task_queue_options& options, bool is_standalone, proto::TaskOwner owner = {});
+
+  const proto::TaskOwner& GetOwner() const { return owner_; }
 
   // One session at a time is the submitter, which alone makes the three calls after these two.
   absl::Status AcquireSubmitterRole(const WaitLimit& limit);
@@ -54,11 +56,18 @@ class TaskQueue : private TaskScheduler::Listener {
   bool IsComplete() const;
   // Requires IsComplete.
   proto::ForkRecord::TaskOutcome GetOutcome() const;
-  // Returns at `deadline`, or once when the queue has become complete.
+  // True if no task remains or was cancelled, and the queue is neither complete nor ended.
+  bool AwaitsCompletion() const;
+  bool RequiresConfirmation() const {
+    return (flags_ & task_protocol::kAwaitConfirmationFlag) != 0;
+  }
+  // Returns at `deadline`, or once when the last task has finished or the queue has become
+  // complete.
   void WaitForCompletion(TimePoint deadline) { completion_event_.WaitUntil(deadline); }
   // A complete standalone queue keeps its workers until this call, so that its forks cannot end
   // before their outcome is recorded.
   void ReleaseWorkers();
+  bool RetainsWorkers() const;
 
  private:
   class WorkerHandler;
@@ -90,6 +99,9 @@ class TaskQueue : private TaskScheduler::Listener {
   bool HasSeveralStreams(const WorkerHello& clone) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   uint64_t GetInputLimit() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool IsInputFull() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  bool AreAllTasksFinished() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return scheduler_.IsClosed() && inputs_.empty();
+  }
   bool AreAllOutputsTaken() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool AreOutputsConfirmed() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return AreAllOutputsTaken() && !awaits_confirmation_;
@@ -99,6 +111,7 @@ class TaskQueue : private TaskScheduler::Listener {
 
   const ClusterContext& context_;
   TimelineRecorder& recorder_;
+  const proto::TaskOwner owner_;
   const uint64_t max_input_bytes_;
   const uint64_t flags_;
   const std::shared_ptr<PayloadStore> input_store_;
@@ -118,8 +131,8 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
-  bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = (flags_ &
-                                                       task_protocol::kAwaitConfirmationFlag) != 0;
+  bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = RequiresConfirmation();
+  bool has_announced_last_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_outcome_deferred_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_cancelled_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;

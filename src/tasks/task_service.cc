@@ -7,7 +7,9 @@
 
 #include "admin/timeline/timeline_recorder.h"
 #include "base/random.h"
+#include "base/release_marker.h"
 #include "cluster/guest_error.h"
+#include "cluster/host/release_markers.h"
 #include "rpc/channel_pool.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
@@ -21,6 +23,7 @@ constexpr uint32_t kMaxNoSpaceAttempt = 4;
 constexpr Duration kOwnerCheckInterval = 100ms;
 // How long the clones of a complete standalone queue can take to exit by themselves.
 constexpr Duration kExitTimeout = 2s;
+constexpr Duration kOutputReceiptTimeout = 5s;
 
 absl::Status MakeQueueLostError(int error_number = ECONNRESET) {
   return MakeGuestError(error_number,
@@ -33,7 +36,13 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     const GuestProcess& owner, const ff_task_queue_options& options) {
   ff_task_queue_address address{.queue_id = GenerateRandom<uint64_t>() | 1};
   absl::SNPrintF(address.host_name, sizeof address.host_name, "%s", context_.this_host.name());
-  auto queue = std::make_shared<TaskQueue>(context_, recorder_, options, /*is_standalone=*/true);
+  proto::TaskOwner task_owner;
+  *task_owner.mutable_host() = context_.this_host;
+  task_owner.set_pid(owner.pid);
+  if ((options.flags & task_protocol::kAwaitConfirmationFlag) != 0)
+    task_owner.set_start_id(owner.ReadStartId().value_or(""));
+  auto queue = std::make_shared<TaskQueue>(context_, recorder_, options, /*is_standalone=*/true,
+                                           std::move(task_owner));
 
   const absl::MutexLock lock(&mutex_);
   const auto has_same_user = [&](const auto& entry) { return entry.second.owner.uid == owner.uid; };
@@ -46,6 +55,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     bool is_complete = false;
     TimePoint exit_deadline = TimePoint::max();
     std::set<std::string> released_fork_ids;
+    bool has_recorded_last_task = false;
     auto recorded_outcome = proto::ForkRecord::NO_TASK_OUTCOME;
     const auto record_outcomes = [&] {
       for (const std::string& fork_id : queue->GetForkIds()) {
@@ -54,6 +64,11 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
       }
     };
     RunQueue(*queue, [&] {
+      if (!has_recorded_last_task && queue->AwaitsCompletion()) {
+        has_recorded_last_task = std::ranges::all_of(queue->GetForkIds(), [&](const auto& fork_id) {
+          return RecordOutcome(*queue, fork_id).ok();
+        });
+      }
       const bool is_owner_present = owner.CheckIsRunning().ok() && FindStandaloneEntry(queue_id);
       if (queue->IsComplete() && recorded_outcome != queue->GetOutcome()) {
         recorded_outcome = queue->GetOutcome();
@@ -76,7 +91,14 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     const std::set<std::string> fork_ids = queue->GetForkIds();
     queue.reset();
     std::this_thread::sleep_until(kill_time);
-    for (const std::string& fork_id : fork_ids) KillRunningClones(fork_id);
+    for (const std::string& fork_id : fork_ids) {
+      KillRunningClones(fork_id);
+      // Without a running clone, a delayed write of TASKS_FINISHED has no effect.
+      while (absl::IsUnavailable(
+          context_.forks.UpdateRecord(fork_id, AbandonTaskOutcome, GetStoreDeadline()).status()))
+        std::this_thread::sleep_for(kOwnerCheckInterval);
+      ReleaseMarkers(context_.config).RemoveMarker(fork_id + kConfirmationMarkerSuffix);
+    }
     const absl::MutexLock end_lock(&mutex_);
     closed_queues_.erase({owner.uid, queue_id});
   }).detach();
@@ -155,15 +177,25 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
 }
 
 absl::Status TaskService::RecordOutcome(const TaskQueue& queue, const std::string& fork_id) {
-  const auto outcome = queue.GetOutcome();
-  const auto set_outcome = [outcome](proto::ForkRecord& record) {
+  const bool awaits_completion = queue.AwaitsCompletion();
+  if (!awaits_completion && !queue.IsComplete()) return absl::OkStatus();
+  const auto outcome = awaits_completion ? proto::ForkRecord::TASKS_FINISHED : queue.GetOutcome();
+  const auto set_outcome = [&](proto::ForkRecord& record) {
     // With stdout_is_result, a failed clone means a missing result.
     if (record.task_outcome() == outcome || record.stdout_is_result()) return false;
     // After a kill, or if another thread has recorded a later outcome.
-    if (record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME &&
-        record.task_outcome() != proto::ForkRecord::AWAITING_OWNER)
+    if (IsTaskOutcomeFinal(record)) return false;
+    if (outcome == proto::ForkRecord::TASKS_FINISHED &&
+        (IsTaskOutcomePending(record) || IsLaunching(record) || record.is_killed()))
       return false;
     record.set_task_outcome(outcome);
+    if (IsTaskOutcomePending(record)) {
+      *record.mutable_task_owner() = queue.GetOwner();
+      if (queue.RequiresConfirmation()) {
+        ReleaseMarkers(context_.config)
+            .CreateMarker(fork_id + kConfirmationMarkerSuffix, record.owner_uid());
+      }
+    }
     if (IsLaunching(record)) {
       record.set_phase(proto::ForkRecord::ABORTED);
       record.set_abort_reason(kTaskQueueEndedReason);
@@ -207,16 +239,22 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   const CloneAttempt* key = attempt.get();
   if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
   auto worker = std::make_shared<TaskWorker>(context_, hello);
-  const auto handle_exit = [this, key, worker, &clone = *attempt](const std::string& crash_reason) {
+  const auto handle_exit = [this, key, worker, &clone = *attempt,
+                            is_standalone =
+                                source.queue_id() != 0](const std::string& crash_reason) {
     const bool is_host_fault = !crash_reason.empty() && worker->HasRefusedOutput();
     if (is_host_fault) {
       clone.Kill(
           {.failure_reason = crash_reason + " after its host had no space for a task's output",
            .is_preempted = clone.GetMember()->GetIdentity().attempt <= kMaxNoSpaceAttempt});
     }
-    const absl::MutexLock exit_lock(&mutex_);
+    absl::ReleasableMutexLock exit_lock(&mutex_);
     workers_.erase(key);
-    return worker->HandleCloneExit(is_host_fault ? "" : crash_reason);
+    const bool is_task_crash = worker->HandleCloneExit(is_host_fault ? "" : crash_reason);
+    exit_lock.Release();
+    // TASKS_FINISHED must reach etcd before the end of the fork's last clone.
+    if (is_standalone) worker->WaitForLastOutputReceipt(Clock::now() + kOutputReceiptTimeout);
+    return is_task_crash;
   };
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);
@@ -299,7 +337,12 @@ void TaskService::ServeWorkerConnection(UniqueFd socket) {
   }
   if (!RecordOutcomes(hello.fork_id).ok()) return;  // The worker connects again.
   const auto queue = FindQueue(hello.queue_id, hello.fork_id, hello.owner_uid);
-  if (queue.ok()) return (*queue)->ServeWorker(hello, **stream);
+  if (queue.ok()) {
+    (*queue)->ServeWorker(hello, **stream);
+    // The end of a clone that has exited is recorded once its stream is closed.
+    if ((*queue)->RetainsWorkers()) RecordOutcome(**queue, hello.fork_id).IgnoreError();
+    return;
+  }
   absl::ReleasableMutexLock lock(&mutex_);
   const auto entry = closed_queues_.find({hello.owner_uid, hello.queue_id});
   const bool is_complete = entry != closed_queues_.end();

@@ -58,7 +58,7 @@ class TaskService {
   bool IsParentPresent(const std::string& fork_id) const;
   // Drives the timers of `queue` while `is_owner_present`, and then ends it.
   void RunQueue(TaskQueue& queue, const std::function<bool()>& is_owner_present);
-  // RecordOutcomes for a complete `queue`.
+  // RecordOutcomes for one standalone queue. Writes TASKS_FINISHED if it only awaits its owner.
   absl::Status RecordOutcome(const TaskQueue& queue, const std::string& fork_id);
   void KillRunningClones(const std::string& fork_id);
 

@@ -105,6 +105,7 @@ bool TaskWorker::ServeStream(TaskStream& stream) {
   stream.ExchangeFrames(*this).IgnoreError();
   const absl::MutexLock lock(&mutex_);
   stream_ = nullptr;
+  changed_.NotifyAll();
   unclaimed_tasks_.clear();
   return !std::exchange(is_queue_abandoned_, false);
 }
@@ -164,6 +165,7 @@ TimePoint TaskWorker::RunDueActions() {
 absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const WaitLimit& limit) {
   const absl::MutexLock lock(&mutex_);
   ++waiting_claim_count_;
+  has_output_after_last_claim_ = false;
   if (waiting_claim_count_ > unclaimed_tasks_.size()) SendFrame({FrameType::kDemand});
   const absl::Status status = limit.WaitUntil(
       changed_, mutex_,
@@ -206,6 +208,7 @@ absl::Status TaskWorker::CompleteTask(uint64_t task_id, std::shared_ptr<const Pa
   if (task.is_redundant) {
     SendFailure(task_id, RunFailure::kReturned);
   } else {
+    has_output_after_last_claim_ = true;
     SendFrame({.type = FrameType::kOutput,
                .task_id = task_id,
                .value = ToMicroseconds(Clock::now() - task.claim_time)},
@@ -252,6 +255,13 @@ bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
   }
   EndWork(absl::OkStatus());
   return !crash_reason.empty() && !tasks.empty();
+}
+
+void TaskWorker::WaitForLastOutputReceipt(TimePoint deadline) {
+  const absl::MutexLock lock(&mutex_);
+  changed_.WaitUntil(mutex_, deadline, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return !has_output_after_last_claim_ || stream_ == nullptr;
+  });
 }
 
 void TaskWorker::EndWork(const absl::Status& claim_status) {

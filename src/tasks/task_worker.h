@@ -45,6 +45,9 @@ class TaskWorker : private TaskStream::Handler {
   // `crash_reason` is empty unless the clone has failed by itself. Returns true if the crash counts
   // against its tasks.
   bool HandleCloneExit(const std::string& crash_reason);
+  // After HandleCloneExit. If the clone's last call has completed a task, which can be the queue's
+  // last, waits until the queue has closed the stream.
+  void WaitForLastOutputReceipt(TimePoint deadline);
 
  private:
   struct HeldTask {
@@ -88,6 +91,7 @@ class TaskWorker : private TaskStream::Handler {
   // How long a task waits for the repetition of a claim that has timed out. It doubles whenever
   // that comes too late, so that a clone which polls rarely gets its tasks.
   Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
+  bool has_output_after_last_claim_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;

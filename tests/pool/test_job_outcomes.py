@@ -1,6 +1,7 @@
 """The state in which a task job ends, and the losses after which Python's map forks again."""
 
 import base64
+import json
 import os
 import re
 import signal
@@ -55,14 +56,51 @@ def test_job_with_a_cancelled_task_fails(pool):
     assert result.returncode == 1 and "one of its tasks was cancelled" in result.stderr
 
 
+def wait_for_finished_fork(pool, fork_id):
+    """Returns the fork's state once all its clones have exited."""
+    wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
+    return pool.read_json("inspect", fork_id)["state"]
+
+
+@pytest.mark.parametrize("ending", ["receipt", "exit"])
+def test_owner_decides_a_fork_whose_clone_fails_after_the_last_task(shared_pool, ending):
+    guest = shared_pool.start_guest("standalone_queue", "exit_before_receipt")
+    fork_id = guest.stdout.readline().strip()
+    assert wait_for_finished_fork(shared_pool, fork_id) == "running"
+    guest.communicate("" if ending == "exit" else "\n")
+    assert (guest.returncode == 0) == (ending == "receipt")
+    assert shared_pool.run_command("wait", fork_id, check=False).returncode == (ending == "exit")
+
+
 def test_final_state_stays_when_the_queue_completes_later(shared_pool):
     guest = shared_pool.start_guest("standalone_queue", "exit_before_receipt")
     fork_id = guest.stdout.readline().strip()
+    shared_pool.run_command("kill", fork_id)
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
     guest.communicate("\n")
     assert guest.returncode == 0
     time.sleep(1)  # The daemon handles the completion asynchronously.
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
+
+
+def test_job_succeeds_although_its_host_is_cut_off_after_the_last_task(create_pool):
+    pool = create_pool(2)
+    guest = pool.start_guest("standalone_queue", "close")
+    fork_id = guest.stdout.readline().strip()
+    key = f"/flockfork/forks/{fork_id}/record"
+    tasks_finished_field = b"\xd8\x04\x05"
+    wait_until(lambda: tasks_finished_field in base64.b64decode(
+        json.loads(pool.run_etcdctl("store0", "get", "--write-out=json", key))["kvs"][0]["value"]
+    ))
+    pool.inject_fault("host0", "isolate")
+    guest.communicate("\n")
+    assert guest.returncode == 0
+    pool.inject_fault("host1", "kill-daemon")  # Otherwise the clone fails only after 20 s.
+    pool.inject_fault("host1", "restart")
+    wait_until(lambda: "ended by the janitor" in pool.read_daemon_log("host1"), timeout_seconds=120)
+    pool.inject_fault("host0", "heal")
+    wait_until(lambda: pool.run_command("inspect", fork_id, check=False).returncode == 0)
+    pool.run_command("wait", fork_id)
 
 
 def test_complete_open_queue_ends_a_clone_that_never_claimed(shared_pool):

@@ -91,7 +91,10 @@ def test_fork_runs_until_a_slow_wrapper_ends(shared_pool, tmp_path, ending):
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == (ending != "0")
 
 
-def test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart(create_pool, tmp_path):
+@pytest.mark.parametrize("exit_status, ends_without_daemon", [(0, False), (0, True), (1, False)])
+def test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart(
+    create_pool, tmp_path, exit_status, ends_without_daemon
+):
     pool = create_pool(3)
     process, fork_id = start_job_until_clones_have_ended(pool, tmp_path)
     drain = pool.start_command("drain", "host0")
@@ -99,11 +102,17 @@ def test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart(create_pool
         drain.wait(timeout=4)
     drain.kill()
     pool.inject_fault("host0", "kill-daemon")
-    pool.inject_fault("host0", "restart")
-    (tmp_path / "status").write_text("0\n")
+    if not ends_without_daemon:
+        pool.inject_fault("host0", "restart")
+        # Lets the janitor ask about the running job.
+        assert pool.run_command("wait", fork_id, "--timeout=5", check=False).returncode > 1
+    (tmp_path / "status").write_text(f"{exit_status}\n")
     _, stderr = process.communicate(timeout=120)
-    assert process.returncode == 0, stderr
+    assert process.returncode == exit_status, stderr
+    if ends_without_daemon:
+        pool.inject_fault("host0", "restart")
     wait_until(lambda: pool.run_command("wait", fork_id, check=False).returncode in (0, 1))
+    assert pool.run_command("wait", fork_id, check=False).returncode == exit_status
 
 
 @pytest.mark.parametrize("order", ["12", "21"])

@@ -1,10 +1,13 @@
 #include "cluster/host/control_service.h"
 
+#include "base/release_marker.h"
 #include "base/status.h"
 #include "cluster/control/call_tree.h"
+#include "cluster/host/release_markers.h"
 #include "cluster/launch/host_selector.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
+#include "store/schema.h"
 
 namespace flockfork {
 
@@ -160,6 +163,26 @@ grpc::Status ControlService::FindProcess(grpc::ServerContext* /*call*/,
     return {grpc::NOT_FOUND, "the PID belongs to a later process"};
   }
   return ToGrpcStatus(start_id.status());
+}
+
+grpc::Status ControlService::ReadOwnerState(grpc::ServerContext* call,
+                                            const proto::ReadOwnerStateRequest* request,
+                                            proto::ReadOwnerStateReply* reply) {
+  if (const absl::Status status = ValidateForkId(request->fork_id()); !status.ok())
+    return ToGrpcStatus(status);
+  proto::FindProcessRequest process;
+  process.set_host_name(request->owner().host().name());
+  process.set_pid(request->owner().pid());
+  process.set_start_id(request->owner().start_id());
+  grpc::Status status = FindProcess(call, &process, nullptr);
+  if (!status.ok() && status.error_code() != grpc::NOT_FOUND) return status;
+  // After the lookup, because the owner confirms before it exits.
+  if (ReleaseMarkers(context_.config).IsReleased(request->fork_id() + kConfirmationMarkerSuffix)) {
+    reply->set_state(proto::ReadOwnerStateReply::CONFIRMED);
+  } else if (!status.ok()) {
+    reply->set_state(proto::ReadOwnerStateReply::EXITED);
+  }
+  return grpc::Status::OK;
 }
 
 grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,

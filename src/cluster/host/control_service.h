@@ -51,6 +51,9 @@ class ControlService final : public proto::Control::Service {
                               proto::TaskDemand* reply) override;
   grpc::Status FindProcess(grpc::ServerContext* call, const proto::FindProcessRequest* request,
                            proto::EmptyReply* reply) override;
+  grpc::Status ReadOwnerState(grpc::ServerContext* call,
+                              const proto::ReadOwnerStateRequest* request,
+                              proto::ReadOwnerStateReply* reply) override;
   grpc::Status AnnounceDrain(grpc::ServerContext* call, const proto::AnnounceDrainRequest* request,
                              proto::AnnounceDrainReply* reply) override;
 

@@ -67,6 +67,7 @@ absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() {
   FF_RETURN_IF_ERROR(CheckResult(min_free_disk_bytes));
   SetMinFreeDiskBytes(min_free_disk_bytes);
   FF_ASSIGN_OR_RETURN(const std::string fork_id, fork_program_(address));
+  state_.UpdateValue([&fork_id](State& state) { state.fork_id = fork_id; });
   int attach_result = 0;
   while ((attach_result = ff_attach_fork(cluster, fork_id.c_str())) == -ETIMEDOUT) {
     FF_RETURN_IF_ERROR(state_.ReadValue(&State::error));  // The call waits for etcd.
@@ -175,6 +176,7 @@ absl::Status JobQueue::CloseTasks() {
 }
 
 void JobQueue::ConfirmOutputs() const {
+  ff_set_confirmation_marker(state_.ReadValue(&State::fork_id).c_str());
   // The job no longer needs the queue, so its loss is no error.
   if (const Handle handle = state_.ReadValue(&State::handle)) ff_close_tasks(handle.get());
 }

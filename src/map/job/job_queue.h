@@ -69,7 +69,8 @@ class JobQueue {
 
   struct State {
     absl::Status error;
-    Handle handle;  // Null from the loss of a queue until the next one has a fork.
+    Handle handle;        // Null from the loss of a queue until the next one has a fork.
+    std::string fork_id;  // Of the last queue.
     bool is_resubmitting = false;
     bool is_closed = false;
     std::vector<uint64_t> task_ids;  // Indexed by the task's ID in the current queue.
