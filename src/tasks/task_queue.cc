@@ -5,6 +5,7 @@
 #include "admin/timeline/timeline_recorder.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
+#include "cluster/member/receive_deadlock.h"
 
 namespace flockfork {
 namespace {
@@ -117,18 +118,40 @@ absl::StatusOr<task_protocol::Credit> TaskQueue::WaitForCredit(uint64_t input_by
   if (scheduler_.IsClosed()) return MakeGuestError(EPIPE, "ff_close_tasks has been called");
   UpdateWorkers();
   bool is_disk_full = false;
-  FF_RETURN_IF_ERROR(WaitForProgress(limit, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  const auto has_credit = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     outputs_.RecheckStorage();
     const bool has_space = input_store_->HasSpace(input_bytes) ||
                            (inputs_.empty() && input_bytes <= PayloadStore::kMaxForcedBytes);
     is_disk_full = outputs_.GetBacklog().is_storage_full || (!has_space && inputs_.empty());
     return is_disk_full || (has_space && !IsInputFull());
-  }));
+  };
+  bool was_deadlocked = false;  // One sample of the threads is not atomic.
+  const auto break_deadlock = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const bool is_deadlocked = limit.deadline == TimePoint::max() && IsSubmitterDeadlocked();
+    if (!std::exchange(was_deadlocked, is_deadlocked) || !is_deadlocked) return;
+    is_backlog_unlimited_ = true;
+    UpdateWorkers();
+  };
+  FF_RETURN_IF_ERROR(WaitForProgress(limit, has_credit, break_deadlock));
   if (is_disk_full) return MakeFullDiskError();
   return task_protocol::Credit{
       scheduler_.GetNextTaskId(),
       std::min(kMaxCreditTaskCount, kMaxUnfinishedCount - inputs_.size()),
       std::max(input_bytes, std::min(kMaxCreditBytes, GetInputLimit() - input_bytes_))};
+}
+
+bool TaskQueue::IsSubmitterDeadlocked() {
+  if (owner_.pid() == 0 || !scheduler_.IsBlockedByConsumer(GetLimitedBacklog())) return false;
+  mutex_.Unlock();
+  const bool may_receive = HasSeveralActiveThreads(owner_.pid());
+  mutex_.Lock();
+  return !may_receive;
+}
+
+OutputBacklog TaskQueue::GetLimitedBacklog() const {
+  OutputBacklog backlog = outputs_.GetBacklog();
+  if (is_backlog_unlimited_ && !backlog.is_storage_full) backlog.ready_bytes = 0;
+  return backlog;
 }
 
 absl::Status TaskQueue::MakeFullDiskError() const {
@@ -174,17 +197,20 @@ absl::StatusOr<OutputBatch> TaskQueue::TakeOutputs(const WaitLimit& limit) {
   }));
   if (AreAllOutputsTaken()) return OutputBatch{};
   OutputBatch batch = outputs_.TakeBatch();
+  is_backlog_unlimited_ = false;
   UpdateWorkers();
   return batch;
 }
 
 // Reads etcd only while tasks wait and no worker is active.
 absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
-                                        const std::function<bool()>& predicate) {
+                                        const std::function<bool()>& predicate,
+                                        const std::function<void()>& on_stall) {
   const auto is_done = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return !end_reason_.ok() || predicate();
   };
   while (!changed_.WaitUntil(mutex_, limit.GetNextCheckTime(), is_done)) {
+    on_stall();
     if (!HasActiveWorker() && !inputs_.empty() && !fork_ids_.empty()) {
       const std::set<std::string> fork_ids = fork_ids_;
       mutex_.Unlock();
@@ -328,7 +354,7 @@ TimePoint TaskQueue::UpdateWorkers() {
   const TimePoint now = Clock::now();
   const bool is_pool_contended = now < contention_expiry_time_;
   scheduler_.SetPoolContended(is_pool_contended);
-  const TimePoint next_time = scheduler_.StartRuns(outputs_.GetBacklog(), now);
+  const TimePoint next_time = scheduler_.StartRuns(GetLimitedBacklog(), now);
   if (!is_pool_contended || (flags_ & FF_TASK_QUEUE_KEEP_IDLE_CLONES) != 0) return next_time;
   for (const WorkerId worker_id : scheduler_.SelectSurplusWorkers(now)) {
     // The stream of a lost attempt lingers, and must not make its successor look redundant.
@@ -360,7 +386,7 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
   proto::TaskDemand demand;
   demand.set_has_ended(!end_reason_.ok() || (AreOutputsConfirmed() && !retains_workers_));
   demand.set_useful_clone_count(scheduler_.CountUsefulWorkers(
-      outputs_.GetBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
+      GetLimitedBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
   demand.set_dismissed_clone_count(dismissed_clone_ids_.size());
   demand.set_may_have_idle_clones(scheduler_.MayHaveIdleWorkers());
   return demand;

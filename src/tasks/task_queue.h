@@ -106,8 +106,14 @@ class TaskQueue : private TaskScheduler::Listener {
   bool AreOutputsConfirmed() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return AreAllOutputsTaken() && !awaits_confirmation_;
   }
-  absl::Status WaitForProgress(const WaitLimit& limit, const std::function<bool()>& predicate)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Calls `on_stall` about four times a second while it waits.
+  absl::Status WaitForProgress(
+      const WaitLimit& limit, const std::function<bool()>& predicate,
+      const std::function<void()>& on_stall = [] {}) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whether the tasks wait for a receive that only the thread of a blocked submission could make.
+  // Releases the mutex meanwhile.
+  bool IsSubmitterDeadlocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  OutputBacklog GetLimitedBacklog() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
 
   const ClusterContext& context_;
   TimelineRecorder& recorder_;
@@ -135,6 +141,8 @@ class TaskQueue : private TaskScheduler::Listener {
   bool has_announced_last_task_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_outcome_deferred_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_cancelled_task_ ABSL_GUARDED_BY(mutex_) = false;
+  // Until the next receive, ready outputs go to disk instead of stopping the tasks.
+  bool is_backlog_unlimited_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
 };

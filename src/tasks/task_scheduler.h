@@ -71,6 +71,12 @@ class TaskScheduler {
   uint64_t AddTask(uint64_t input_bytes);
   void CloseTasks() { is_closed_ = true; }
 
+  // Whether a task waits for the consumer to receive outputs.
+  bool IsBlockedByConsumer(const OutputBacklog& backlog) const {
+    return backlog.ready_bytes > 0 && !pending_ids_.empty() &&
+           !HasOutputSpace(*pending_ids_.begin(), backlog);
+  }
+
   WorkerId AddWorker(uint32_t max_attempts);
   void RemoveWorker(WorkerId worker_id);
   // `slot_count` is the number of tasks that the clone holds or waits for.

@@ -1,8 +1,9 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
  * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
- * exit_before_receipt|close|nested|started|no_claim|dismissal */
+ * exit_before_receipt|close|nested|started|no_claim|dismissal|submit_first */
 #include <errno.h>
+#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -181,6 +182,34 @@ static void dismiss_clone_of_second_fork(void) {
   EXPECT(ff_kill_clones(occupy_host()) == 0);
 }
 
+static void* submit_and_receive_large_tasks(void* argument) {
+  enum { kTaskCount = 24 };
+  for (int index = 0; index < kTaskCount; ++index)
+    EXPECT(ff_submit_task(queue, "x", 1, -1) == index);
+  for (int index = 0; index < kTaskCount; ++index) EXPECT(receive_output() == 1);
+  return argument;
+}
+
+/* The outputs exceed the backlog at which no task starts, and the other thread is idle. */
+static void submit_all_before_receiving(void) {
+  static char output[4 << 20];
+  ff_close_cluster(queue);
+  const ff_task_queue_options queue_options = {.max_input_bytes = 2, .ordered_window_bytes = 1};
+  EXPECT(ff_open_task_queue(&queue_options, &address, &queue) == 0);
+  const ff_fork_options options = {.clone_count = 1, .timeout_ms = 60000};
+  ff_cluster* cluster = NULL;
+  const int member_id = ff_fork_for_task_queue(&options, 0, &address, &cluster);
+  EXPECT(member_id >= 0);
+  for (ff_task task; member_id > 0;) {
+    if (ff_claim_task(cluster, &task, -1) != 1) _exit(0);
+    EXPECT(ff_complete_task(cluster, task.id, output, sizeof output) == 0);
+  }
+  alarm(120);
+  pthread_t thread;
+  EXPECT(pthread_create(&thread, NULL, submit_and_receive_large_tasks, NULL) == 0);
+  EXPECT(pthread_join(thread, NULL) == 0);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
@@ -198,5 +227,6 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "started") == 0) receive_after_queue_timeout();
   if (strcmp(arguments[1], "no_claim") == 0) end_clone_without_claim();
   if (strcmp(arguments[1], "dismissal") == 0) dismiss_clone_of_second_fork();
+  if (strcmp(arguments[1], "submit_first") == 0) submit_all_before_receiving();
   return 0;
 }

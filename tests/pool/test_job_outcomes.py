@@ -103,6 +103,10 @@ def test_job_succeeds_although_its_host_is_cut_off_after_the_last_task(create_po
     pool.run_command("wait", fork_id)
 
 
+def test_owner_without_a_receiving_thread_can_submit_every_task_first(shared_pool):
+    shared_pool.run_guest("standalone_queue", "submit_first")
+
+
 def test_complete_open_queue_ends_a_clone_that_never_claimed(shared_pool):
     shared_pool.run_guest("standalone_queue", "no_claim")
 

@@ -93,6 +93,22 @@ TEST_F(MailboxTest, OverflowKeepsTheOrderAndTheMemoryLimit) {
   EXPECT_TRUE(std::filesystem::is_empty(root_.GetPath() / "temporary"));
 }
 
+TEST_F(MailboxTest, ReadErrorOfTheOverflowFileIsReportedAndSkipsNoMessage) {
+  const std::string data(kBufferBytes, 'x');
+  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 1}, data));
+  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 2}, "next"));
+  const std::filesystem::path path =
+      *std::filesystem::directory_iterator(root_.GetPath() / "temporary");
+  const std::filesystem::path copy_path = root_.GetPath() / "copy";
+  std::filesystem::copy_file(path, copy_path);
+  for (const size_t size_bytes : {sizeof(MessageHeader) + data.size(), data.size()}) {
+    std::filesystem::resize_file(path, size_bytes);
+    EXPECT_EQ(mailbox_.TakeMessage().status().code(), absl::StatusCode::kDataLoss);
+  }
+  std::filesystem::copy_file(copy_path, path, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(TakeAll(mailbox_) == std::vector<std::string>({data, "next"}));
+}
+
 TEST_F(MailboxTest, TakesOneMessageAtATimeWhenOthersHaveFilledMemoryAndDisk) {
   const std::string data(kBufferBytes, 'x');
   ASSERT_TRUE(mailbox_.AddMessage({1, 1, 1}, data));

@@ -96,6 +96,14 @@ std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver
   return switch_count;
 }
 
+bool HasSeveralActiveThreads(pid_t pid) {
+  const auto tids = ListProcDirectory(pid, "task");
+  if (!tids.ok()) return true;
+  size_t active_count = 0;
+  return std::ranges::any_of(
+      *tids, [&](pid_t tid) { return !IsInUntimedFutexWait(tid) && ++active_count > 1; });
+}
+
 // A send returns only once its message is in the mailbox, so none is in transit while all clones
 // wait. The two rounds show that they did at one instant.
 void BreakReceiveDeadlock(ChannelPool& channels, const ForkState& state, uint32_t caller_id) {

@@ -15,6 +15,9 @@ namespace flockfork {
 // child and a signal handler.
 std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver_count);
 
+// Whether the process has more than one thread that can continue without the help of another.
+bool HasSeveralActiveThreads(pid_t pid);
+
 // Fails the receives of all remaining clones if none of them can ever send. Does nothing unless
 // `caller_id` is the first member that has not ended, and a clone.
 void BreakReceiveDeadlock(ChannelPool& channels, const ForkState& state, uint32_t caller_id);
