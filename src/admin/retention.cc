@@ -59,8 +59,10 @@ absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary
     const auto fork = store.ReadMember(fork_id, /*member_id=*/0, GetEtcdDeadline());
     if (absl::IsUnavailable(fork.status())) return fork.status();
     if (!fork.ok()) continue;
-    const proto::TaskOwner& owner = fork->record.task_owner();
-    const auto host = context_.hosts.FindKnownHost(owner.host().name(), GetEtcdDeadline());
+    const proto::HostReference& owner_host = fork->record.has_task_owner()
+                                                 ? fork->record.task_owner().host()
+                                                 : fork->record.parent_host();
+    const auto host = context_.hosts.FindKnownHost(owner_host.name(), GetEtcdDeadline());
     if (!absl::IsNotFound(host.status())) FF_RETURN_IF_ERROR(host.status());
     OwnerState owner_state = proto::ReadOwnerStateReply::RUNNING;
     if (!host.ok()) {
@@ -69,7 +71,7 @@ absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary
       host_loss_times_[fork_id] = previous_loss_times.emplace(fork_id, Clock::now()).first->second;
       if (Clock::now() - host_loss_times_[fork_id] > kHostLossTimeout)
         owner_state = proto::ReadOwnerStateReply::EXITED;
-    } else if (host->incarnation() != owner.host().incarnation()) {
+    } else if (host->incarnation() != owner_host.incarnation()) {
       owner_state = ReadOwnerState(*host, fork->record);
     }
     if (owner_state == proto::ReadOwnerStateReply::RUNNING) continue;
@@ -83,6 +85,22 @@ absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary
         .IgnoreError();  // The next pass retries.
   }
   return absl::OkStatus();
+}
+
+void Retention::AbandonOutcomesOfFailedForks(const std::vector<proto::ForkSummary>& forks) {
+  const auto previous_ids = std::exchange(decided_failed_fork_ids_, {});
+  ForkStore store(context_.etcd);
+  const TimePoint deadline = GetEtcdDeadline();
+  int read_count = 0;
+  for (const proto::ForkSummary& fork : forks) {
+    if (fork.state() != proto::ForkSummary::FAILED || fork.phase() != proto::ForkRecord::FINISHED)
+      continue;
+    if (previous_ids.contains(fork.fork_id()) ||
+        (++read_count <= kMaxRechecksPerPass &&
+         store.UpdateRecord(fork.fork_id(), AbandonTaskOutcome, deadline).ok())) {
+      decided_failed_fork_ids_.insert(fork.fork_id());
+    }
+  }
 }
 
 Retention::OwnerState Retention::ReadOwnerState(const proto::HostReference& host,
@@ -106,6 +124,7 @@ absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now
            fork.phase() != proto::ForkRecord::ABORTED;
   });
   FF_RETURN_IF_ERROR(DecideOrphanedForks(forks));
+  AbandonOutcomesOfFailedForks(forks);
   std::ranges::sort(forks, std::greater(), &proto::ForkSummary::finished_unix_us);
   std::vector<std::string> fork_ids;
   // Failed calls, which are not listed, must not displace forks.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <stop_token>
 #include <string>
@@ -34,6 +35,8 @@ class Retention {
   absl::StatusOr<std::vector<std::string>> ListExpiredForks(int64_t now_unix_us);
   // Sets the task_outcome of those of `forks` that await it from a daemon that has ended.
   absl::Status DecideOrphanedForks(const std::vector<proto::ForkSummary>& forks);
+  // The janitor of 0.4.0 lists a fork as failed without replacing its pending task_outcome.
+  void AbandonOutcomesOfFailedForks(const std::vector<proto::ForkSummary>& forks);
   // Returns RUNNING also if `host` does not answer.
   OwnerState ReadOwnerState(const proto::HostReference& host,
                             const proto::ForkRecord& record) const;
@@ -45,6 +48,7 @@ class Retention {
   // Expired forks that were in use, each with the value of check_count_ at its last check.
   absl::flat_hash_map<std::string, uint64_t> kept_forks_;
   absl::flat_hash_map<std::string, TimePoint> host_loss_times_;  // By fork ID.
+  absl::flat_hash_set<std::string> decided_failed_fork_ids_;
   uint64_t check_count_ = 0;
   TimePoint next_compaction_time_;
   int64_t next_compaction_revision_ = 0;
