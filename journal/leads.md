@@ -50,7 +50,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | `prerm` under a real systemd | No defect, in one run in the emulator: `upgrade` leaves both units running; `remove` stops and disables them, and can be repeated |
 | `followup_core` | The limits of a transaction; "space exceeded"; a fork at the quota | No defect by reading |
 | `followup_map` | An input that changes through a mapping | Reproduced, with status 0, for a page that was dirty before the job. Not fixed: map.md requires a file that does not change |
-| | A read error in a mailbox's overflow file | Not tried. A missing chunk is now detected |
+| | A read error in a mailbox's overflow file | No defect: `ReadErrorOfTheOverflowFileIsReportedAndSkipsNoMessage` |
 
 ## Entries without a script
 

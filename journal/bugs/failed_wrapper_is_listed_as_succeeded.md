@@ -37,4 +37,4 @@ The same tester's `resident_job_stays_running_after_daemon_restart`: the janitor
 resident parent. Such a job has no wrapper to wait for, so it keeps its clones until its files are committed. Test:
 `test_resident_job_keeps_its_clones_until_the_commit`.
 
-No fix is left to try.
+The restart was [fixed later](daemon_restart_during_wrapper_is_listed_as_failed.md).

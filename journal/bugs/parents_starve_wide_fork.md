@@ -1,14 +1,17 @@
-# Parents on every host starve a wide fork (open)
+# Parents on every host starved a wide fork
 
 Found by a tester (a model), area `review_repairs`: `parents_starve_wide_fork`.
 
 **Symptom.** With `max_fork_count=3` and no fault, a fork of four clones waited 43 and 52 s, and younger equal forks overtook older ones 8
 and 14 times. With limited memory, one did so in each of two runs.
 
-**Cause.** Probably the remainder of [standbys_starve_wide_fork](standbys_starve_wide_fork.md): a host counts the forks whose parents it
-has, and the queue does not. So the queue grants hosts that then refuse.
+**Cause.** The remainder of [standbys_starve_wide_fork](standbys_starve_wide_fork.md): a host counts the forks whose parents it
+has, and the queue did not. So the queue granted hosts that then refused. And since no host refuses a parent, new forks took the room
+that an overdue fork held on their parents' hosts.
 
-**Fix.** None yet. The queue could count the parent's host of a committed fork. It must not count queued parents, which would then wait for
-each other.
+**Fix.** The queue counts the snapshot of each granted or committed fork. Queued parents do not count, since they would wait for each other.
+A fork does not start if its parent would exceed `max_fork_count` on a host that an overdue fork holds.
 
-**Test.** `tests/known_bugs/scripts/parents_starve_wide_fork.sh` exited 1 in two runs, and its control 0.
+**Cost.** Such a fork waits although its clones' hosts are free, at most until the hold is suspended.
+
+**Tests.** `ParentsOfSmallForksDoNotStarveAWideFork` and `ParentCountsAgainstMaxForkCountOnlyFromTheCommit`, seen to fail with the fix disabled.

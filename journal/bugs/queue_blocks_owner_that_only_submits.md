@@ -1,12 +1,18 @@
-# A standalone queue blocks an owner that never receives (open)
+# A standalone queue blocked an owner that submitted before it received
 
 Found by a tester (a model), area `documented`: `queue_blocks_owner_that_only_submits`.
 
-**Symptom.** With outputs of 4 MiB and room for two unfinished tasks, the 20th `ff_submit_task` timed out.
+**Symptom.** With outputs of 4 MiB and room for two unfinished tasks, the 20th `ff_submit_task` never got room.
 
 **Cause.** No task starts while 64 MiB of output wait, and the call waits for a task to finish.
 
-**Fix.** None was built. `map` and `imap` rely on that limit to pause the clones for a slow consumer, instead of filling the disk. The
-daemon cannot tell such a consumer from one that will never receive. The library could return `EDEADLK` in a process with one thread.
+**Fix.** `map` and `imap` rely on that limit to pause the clones for a slow consumer, instead of filling the disk. So it is lifted, until the
+next receive, only in a deadlock: the call has no timeout, and in two samples the owner's other threads wait in private futexes without one.
+A full disk then gives `-ENOSPC`.
 
-**Test.** `tests/known_bugs/scripts/queue_blocks_owner_that_only_submits.sh` exits 1, and its control 0.
+**Cost.** Such an owner stalls for about 0.5 s first.
+
+**Remaining.** The daemon cannot tell a slow consumer from a thread that will never receive: `queue_blocks_submitter_beside_active_thread`.
+A call with a timeout still expires.
+
+**Test.** `test_owner_without_a_receiving_thread_can_submit_every_task_first`. Its guest was seen to hang on the old daemon.

@@ -19,7 +19,7 @@ demand was a further cause of `late_clone_hides_task_outcome`, by reading.
 **Rejected.** Keeping a fork `running` until its queue decides: an owner that waits for the fork before it receives would hang.
 
 **Cost.** Without a quorum, the clones of a complete queue stay until etcd returns. A fork whose last clone fails before the last
-output is received stays failed, although its owner gets every output. That is the known issue `fork_fails_although_its_queue_completes`.
+output is received stays failed, although its owner gets every output. That was [fixed later](fork_fails_although_its_queue_completes.md).
 
 **Tests.** `test_final_state_stays_when_the_queue_completes_later` and
 `test_queue_that_completes_without_a_quorum_keeps_its_clones_and_succeeds`, both seen to fail on the old code.
@@ -31,7 +31,7 @@ So did `wait_fails_for_completed_job_after_quorum_loss` and `etcd_outage_loses_o
 
 **Review.** `partition_after_last_task_fails_successful_job` (a model, area `review_daemon`) reaches the known issue with one fault: a submitting host that is
 cut off for over 20 s after the last task loses its clones, and its successful job stays failed. The old code reported failed and later succeeded. The fix
-stays, because a caller can have acted on the first answer. Keeping such a fork undecided until its queue's host returns would give both, and was not built.
+stays, because a caller can have acted on the first answer. Keeping such a fork undecided until its queue's host returns gives both, and was built later.
 
 **Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
 the old code failed.

@@ -9,7 +9,9 @@
 #include "base/text_file.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
+#include "store/etcd_requests.h"
 #include "store/host_catalog.h"
+#include "store/schema.h"
 
 namespace flockfork {
 namespace {
@@ -368,6 +370,35 @@ TEST_F(JanitorTest, RetentionNeverRemovesAnUncollectedResult) {
   ASSERT_OK(retention.RemoveExpiredForks(1000 * kHourUs, {}));
   EXPECT_THAT(ListForkIds(), ElementsAre());
   EXPECT_TRUE(WaitUntil([&] { return !fs::exists(GetReplicaPath(2, record)); }));
+}
+
+TEST_F(JanitorTest, OutcomeWithoutTaskOwnerAwaitsTheDaemonOfTheParent) {
+  for (const bool is_daemon_running : {true, false}) {
+    ForkRecord record = MakeTestRecord(is_daemon_running ? "a" : "b", 1);
+    record.set_task_outcome(ForkRecord::AWAITING_OWNER);
+    if (is_daemon_running) *record.mutable_parent_host() = GetHost(0).registry->GetHost();
+    CreateFork(record);
+    FinishFork(record.fork_id(), /*finished_unix_us=*/0);
+    ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(0, {}));
+    EXPECT_EQ(GetValue(store_.ReadFork(record.fork_id(), GetTestDeadline())).GetOverallState(),
+              is_daemon_running ? proto::ForkSummary::RUNNING : proto::ForkSummary::FAILED);
+  }
+}
+
+TEST_F(JanitorTest, UndecidedForkThatAnEarlierReleaseListsAsFailedFails) {
+  ForkRecord record = MakeTestRecord("f", 1);
+  record.set_task_outcome(ForkRecord::TASKS_FINISHED);
+  CreateFork(record);
+  FinishFork("f", /*finished_unix_us=*/0);
+  ASSERT_EQ(ReadFork().GetOverallState(), proto::ForkSummary::RUNNING);
+  proto::ForkSummary summary = GetValue(catalog_.ListSummaries(GetTestDeadline())).at(0);
+  summary.set_state(proto::ForkSummary::FAILED);
+  etcd::TxnRequest request;
+  *request.add_on_success() = MakePut(kSummaryPrefix + record.fork_id(), EncodeRecord(summary));
+  GetValue(etcd_.GetClient().RunTransaction(request, GetTestDeadline()));
+
+  ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(0, {}));
+  EXPECT_EQ(ReadFork().GetOverallState(), proto::ForkSummary::FAILED);
 }
 
 TEST_F(JanitorTest, RetentionAppliesBothLimitsAndSparesForksInUse) {

@@ -119,7 +119,7 @@ TEST_F(ForkStoreTest, FinishedTasksLeaveOnlyAForkWithAFailedCloneUndecided) {
     store_.UpdateRecord(fork_id, mutate, deadline_).IgnoreError();
     return GetValue(store_.ReadFork(fork_id, deadline_)).GetOverallState();
   };
-  for (const char* fork_id : {"f", "g"}) {
+  for (const char* fork_id : {"f", "a"}) {
     CreateFork(MakeTestRecord(fork_id, 1));
     EXPECT_EQ(set_outcome(fork_id, ForkRecord::TASKS_FINISHED), proto::ForkSummary::RUNNING);
   }
@@ -128,9 +128,9 @@ TEST_F(ForkStoreTest, FinishedTasksLeaveOnlyAForkWithAFailedCloneUndecided) {
   EXPECT_EQ(set_outcome("f", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::FAILED);
   EXPECT_EQ(set_outcome("f", ForkRecord::TASKS_FINISHED), proto::ForkSummary::FAILED);
 
-  ASSERT_OK(store_.WriteMember("g", 1, MakeSucceededClone(), 0, 0, deadline_).status());
-  EXPECT_EQ(set_outcome("g", ForkRecord::AWAITING_OWNER), proto::ForkSummary::SUCCEEDED);
-  EXPECT_EQ(set_outcome("g", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::SUCCEEDED);
+  ASSERT_OK(store_.WriteMember("a", 1, MakeSucceededClone(), 0, 0, deadline_).status());
+  EXPECT_EQ(set_outcome("a", ForkRecord::AWAITING_OWNER), proto::ForkSummary::SUCCEEDED);
+  EXPECT_EQ(set_outcome("a", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::SUCCEEDED);
 }
 
 TEST_F(ForkStoreTest, ConcurrentUpdatesAllTakeEffect) {

@@ -1,13 +1,19 @@
 #!/bin/bash
-# Defect: ff_submit_task waits forever if the owner of a standalone queue submits all tasks before it receives.
-# Expected: the outputs wait on disk, as for a parent's own queue. The control has small outputs.
+# Defect: ff_submit_task waits forever if the owner of a standalone queue submits all tasks before it receives, and has another thread in a timed wait.
+# Expected: the outputs wait on disk, as for a parent's own queue. The control has no such thread.
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
 #include "state.h"
 static char data[4 << 20];
+static _Atomic int task_count;
+static void* exit_after_stall(void* argument) {
+  while (task_count < 16) sleep(1);
+  sleep(5);
+  printf("%d\n", task_count);
+  exit(0);
+}
 int main(void) {
-  const int is_control = getenv("CONTROL") != NULL;
   const ff_task_queue_options options = {.max_input_bytes = 2};
   const ff_fork_options fork_options = {.clone_count = 1, .timeout_ms = 120000};
   ff_task_queue_address address;
@@ -16,11 +22,12 @@ int main(void) {
   const int member_id = ff_fork_for_task_queue(&fork_options, FF_FORK_DETACH_DESCRIPTORS, &address, &cluster);
   EXPECT(member_id >= 0);
   if (member_id > 0) {
-    for (ff_task task; ff_claim_task(cluster, &task, -1) > 0;) ff_complete_task(cluster, task.id, data, is_control ? 1 : sizeof data);
+    for (ff_task task; ff_claim_task(cluster, &task, -1) > 0;) ff_complete_task(cluster, task.id, data, sizeof data);
     _exit(0);
   }
-  int task_count = 0;
-  while (task_count < 40 && ff_submit_task(queue, "x", 1, task_count < 16 ? 60000 : 3000) >= 0) ++task_count;
+  pthread_t thread;
+  if (getenv("CONTROL") == NULL) EXPECT(pthread_create(&thread, NULL, exit_after_stall, NULL) == 0);
+  while (task_count < 40 && ff_submit_task(queue, "x", 1, -1) >= 0) ++task_count;
   printf("%d\n", task_count);
 }
 C

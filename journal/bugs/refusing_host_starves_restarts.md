@@ -1,0 +1,14 @@
+# A host with a full disk starved restarts and other users
+
+Found by a tester (a model), area `core`.
+
+**Symptom.** In a full pool with one such host, restarts and other users' forks did not get the hosts that became free.
+
+**Cause.** The host looks idle to the queue, and refuses every clone. It was the only one held for a restart, so new forks took the others.
+Its refused grants counted as bypasses, which made every user's oldest fork overdue and so replaced the shares by age.
+
+**Fix.** A restart whose first round has failed holds room on all usable hosts. A refused grant is subtracted from the bypass counts.
+
+**Cost.** While a restart waits, new forks get one clone less on each of its usable hosts.
+
+**Tests.** `RestartWhoseRoundHasFailedHoldsEveryHost` and `RefusedGrantsMakeNoForkOverdue`, seen to fail with the fix disabled.
