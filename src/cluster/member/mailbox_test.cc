@@ -95,8 +95,11 @@ TEST_F(MailboxTest, OverflowKeepsTheOrderAndTheMemoryLimit) {
 
 TEST_F(MailboxTest, ReadErrorOfTheOverflowFileIsReportedAndSkipsNoMessage) {
   const std::string data(kBufferBytes, 'x');
-  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 1}, data));
-  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 2}, "next"));
+  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 1}, data));  // Fills the memory.
+  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 2}, data));
+  ASSERT_TRUE(mailbox_.AddMessage({1, 1, 3}, "next"));
+  GetValue(mailbox_.TakeMessage());
+  ASSERT_FALSE(std::filesystem::is_empty(root_.GetPath() / "temporary"));
   const std::filesystem::path path =
       *std::filesystem::directory_iterator(root_.GetPath() / "temporary");
   const std::filesystem::path copy_path = root_.GetPath() / "copy";
