@@ -81,6 +81,17 @@ def test_nested_clone_reads_a_file_of_the_ended_outer_fork(create_pool, tmp_path
     pool.run_command("wait", (tmp_path / "fork_id").read_text())
 
 
+def test_nested_clone_outlives_the_kill_of_the_running_clone_that_forked_it(create_pool, tmp_path):
+    pool = create_pool(4, settings=SETTINGS | {"standby": False})
+    script = RESTARTED_PARENT.replace("os._exit(1)", "open('forked', 'w').close(); time.sleep(600)")
+    outer_id = pool.run_command("run", "--", sys.executable, "-c", script, cwd=tmp_path).stdout
+    wait_until((tmp_path / "forked").exists)
+    assert "needs its pages" in pool.run_command("remove", outer_id.strip(), check=False).stderr
+    (tmp_path / "start").touch()
+    pool.run_command("wait", (tmp_path / "fork_id").read_text())
+    pool.run_command("remove", outer_id.strip())
+
+
 @pytest.mark.parametrize("ending", ["os._exit(0)", "outer.commit_result(b''); time.sleep(600)"])
 def test_removal_of_the_outer_fork_is_refused_while_a_nested_clone_runs(
     create_pool, tmp_path, ending

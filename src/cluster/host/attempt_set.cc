@@ -47,7 +47,7 @@ void AttemptSet::KillFencedAttempts(const ForkState& state) const {
       attempt->Kill({kKilledReason});
     } else if (state.IsCommitted() &&
                IsFenced(state.record, state.members[identity.member_id], identity.attempt)) {
-      attempt->KillExceptSnapshots({kKilledReason});
+      attempt->KillExceptSnapshots({kKilledReason}, state.record.is_killed());
     }
   }
 }

@@ -289,9 +289,9 @@ void CloneAttempt::Kill(AttemptOutcome outcome) {
   process_->KillNamespace();
 }
 
-void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome) {
+void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_killed) {
   absl::ReleasableMutexLock lock(&mutex_);
-  if (!IsNamespaceHeld() || (!has_exited_ && !member_->HasCommitted())) {
+  if (!IsNamespaceHeld() || (!is_fork_killed && !has_exited_ && !member_->HasCommitted())) {
     lock.Release();
     Kill(std::move(outcome));
     return;

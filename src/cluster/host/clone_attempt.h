@@ -46,8 +46,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   // Ends the processes without waiting. The first reason given becomes the attempt's outcome.
   void Kill(AttemptOutcome outcome);
-  // The same, but once the clone has committed or exited, the snapshots of its running forks stay.
-  void KillExceptSnapshots(AttemptOutcome outcome);
+  // The same, but the snapshots of the clone's running forks stay if it has committed or exited, or
+  // if `is_fork_killed`.
+  void KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_killed = false);
 
   // Returns the usage so far, with that of descendants and further processes.
   proto::ResourceUsage MeasureUsage();

@@ -1,0 +1,15 @@
+# A kill of a running clone failed the clones of its nested fork
+
+Found by a tester (a model), area `core`.
+
+**Symptom.** `kill` or `remove` of a fork exited 0 while one of its running clones served a nested fork. The nested clones then failed
+with `page source lost`, although `remove` is documented to refuse in that case.
+
+**Cause.** The host spared a nested fork's snapshot only if the clone had already committed or exited.
+
+**Fix.** It also spares the snapshot if the whole fork is killed. A running attempt that another has replaced still loses it, since its
+host has had a fault.
+
+**Cost.** The killed clone's host fetches the whole image and keeps the clone's memory until the nested fork ends.
+
+**Test.** `test_nested_clone_outlives_the_kill_of_the_running_clone_that_forked_it`, seen to fail on the old code.
