@@ -15,3 +15,7 @@ A fork does not start if its parent would exceed `max_fork_count` on a host that
 **Cost.** Such a fork waits although its clones' hosts are free, at most until the hold is suspended.
 
 **Tests.** `ParentsOfSmallForksDoNotStarveAWideFork` and `ParentCountsAgainstMaxForkCountOnlyFromTheCommit`, seen to fail with the fix disabled.
+
+**Memory** (`parent_memory_starves_wide_fork`, found by a tester (a model), area `rcluster`). That condition compared only the fork count. With
+`memory_limit_mib=1000`, a fork that needed 850 MiB per clone timed out after 90 s, while 298 younger forks completed. The condition now also
+compares the snapshot with the memory. `SnapshotsOfSmallForksDoNotTakeTheMemoryOfAWideFork` was seen to fail on the old code.

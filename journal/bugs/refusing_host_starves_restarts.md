@@ -12,3 +12,5 @@ Its refused grants counted as bypasses, which made every user's oldest fork over
 **Cost.** While a restart waits, new forks get one clone less on each of its usable hosts.
 
 **Tests.** `RestartWhoseRoundHasFailedHoldsEveryHost` and `RefusedGrantsMakeNoForkOverdue`, seen to fail with the fix disabled.
+`RestartPrecedesEveryRequest` expected a restart to hold only one of three free hosts after a failed round, which was this bug. It now makes
+the same assertion before the first round.

@@ -85,9 +85,12 @@ std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
 }
 
 bool FreeCapacity::WouldParentDisplaceHold(const ForkOccupancy& fork) const {
-  const auto limit = overdue_hold_fork_limits_.find(fork.parent_host_name);
-  return limit != overdue_hold_fork_limits_.end() &&
-         GetHostUsage(usage_, limit->first).GetTotal().fork_count >= limit->second;
+  const auto host = overdue_hold_capacities_.find(fork.parent_host_name);
+  if (host == overdue_hold_capacities_.end()) return false;
+  const Resources total = GetHostUsage(usage_, host->first).GetTotal();
+  const Resources snapshot = ComputeSnapshotResources(fork.placement.demand);
+  return total.fork_count + snapshot.fork_count > host->second.fork_count ||
+         total.memory_bytes + snapshot.memory_bytes > host->second.memory_bytes;
 }
 
 void FreeCapacity::AddParent(const ForkOccupancy& fork) {
@@ -152,7 +155,7 @@ bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t ela
   for (const proto::HostRecord& record : hosts_) {
     const std::string& name = record.host().name();
     if (names.contains(name) && !is_hold_suspended_(name))
-      overdue_hold_fork_limits_[name] = GetHostCapacity(record).fork_count;
+      overdue_hold_capacities_[name] = GetHostCapacity(record);
   }
   return true;
 }

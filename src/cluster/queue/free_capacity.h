@@ -43,7 +43,7 @@ class FreeCapacity {
                                        uint32_t elapsed_delay_count) const;
 
   // Hosts never refuse a parent, so the start of `fork` could take the room that its parent's host
-  // keeps for an overdue request. Tells whether it would exceed max_fork_count there.
+  // keeps for an overdue request. Tells whether it would exceed max_fork_count or the memory there.
   bool WouldParentDisplaceHold(const ForkOccupancy& fork) const;
 
   // Adds the snapshot, which the parent's host counts from the commit.
@@ -70,7 +70,7 @@ class FreeCapacity {
   const std::span<const proto::HostRecord> hosts_;
   PoolUsage usage_;
   HostHolds holds_;
-  std::map<std::string, uint32_t> overdue_hold_fork_limits_;  // By host name.
+  std::map<std::string, Resources> overdue_hold_capacities_;  // By host name.
   const HostPredicate is_hold_suspended_;
   // The capacity of each host with room for the smallest possible clone. Few in a full pool.
   std::map<std::string, Resources> open_hosts_;

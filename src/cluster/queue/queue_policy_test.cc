@@ -144,6 +144,20 @@ TEST(QueuePolicyTest, ParentsOfSmallForksDoNotStarveAWideFork) {
   EXPECT_GT(pool.jobs[wide_id].start_step, 1);
 }
 
+TEST(QueuePolicyTest, SnapshotsOfSmallForksDoNotTakeTheMemoryOfAWideFork) {
+  SimulatedPool pool(1);
+  pool.hosts[0].set_memory_bytes(1000 << 20);
+  QueueRequest& request = pool.requests[pool.SubmitJob({})];
+  request.placement.demand.memory_bytes = 850 << 20;
+  FreeCapacity capacity(pool.hosts, pool.forks, [](const auto&) { return false; });
+  ASSERT_TRUE(capacity.HoldHostsForRequest(request, 0, /*is_overdue=*/true));
+  ForkOccupancy fork{.parent_host_name = "0"};
+  fork.placement.demand.image_bytes = 10 << 20;
+  EXPECT_FALSE(capacity.WouldParentDisplaceHold(fork));
+  fork.placement.demand.image_bytes = 200 << 20;
+  EXPECT_TRUE(capacity.WouldParentDisplaceHold(fork));
+}
+
 TEST(QueuePolicyTest, ForkThatExceedsThePoolHoldsNoHostAndHidesNoWideFork) {
   SimulatedPool pool(4);
   pool.SubmitJob({.min_clone_count = 5});
@@ -157,7 +171,9 @@ TEST(QueuePolicyTest, ForkThatExceedsThePoolHoldsNoHostAndHidesNoWideFork) {
 
 TEST(QueuePolicyTest, RestartPrecedesEveryRequest) {
   SimulatedPool pool(3);
-  pool.forks[pool.SubmitJob({.uid = 1})].restart_count = 1;
+  ForkOccupancy& lost_fork = pool.forks[pool.SubmitJob({.uid = 1})];
+  lost_fork.restart_count = 1;
+  lost_fork.placement.platform.Clear();  // No round of restarts has failed yet.
   const std::string fork_id = pool.SubmitJob({.uid = 2, .max_clone_count = 3});
   pool.RunSteps(1);
   EXPECT_EQ(pool.forks[fork_id].host_names.size(), 1);
