@@ -13,3 +13,7 @@ host has had a fault.
 **Cost.** The killed clone's host fetches the whole image and keeps the clone's memory until the nested fork ends.
 
 **Test.** `test_nested_clone_outlives_the_kill_of_the_running_clone_that_forked_it`, seen to fail on the old code.
+
+**An earlier attempt** (`removal_of_finished_fork_fails_nested_fork_of_earlier_attempt`, from the same area). The refusal sees only current
+attempts, so the removal of a finished fork killed the snapshot that a failed attempt had left. That host has fetched the whole image, so a
+removal now spares snapshots too. `test_nested_clone_outlives_the_removal_of_the_outer_fork` was seen to fail on the old code.

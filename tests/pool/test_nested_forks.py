@@ -48,6 +48,16 @@ def test_nested_clone_outlives_the_outer_fork(create_pool, tmp_path):
     pool.run_command("wait", (tmp_path / "fork_id").read_text())
 
 
+def test_nested_clone_outlives_the_removal_of_the_outer_fork(create_pool, tmp_path):
+    pool = create_pool(4, settings=SETTINGS | {"standby": False})
+    parent = pool.run_command("run", "--", sys.executable, "-c", RESTARTED_PARENT, cwd=tmp_path)
+    pool.run_command("wait", parent.stdout.strip())
+    pool.run_command("remove", parent.stdout.strip())
+    wait_until(lambda: not list_snapshots(pool))
+    (tmp_path / "start").touch()
+    pool.run_command("wait", (tmp_path / "fork_id").read_text())
+
+
 # The same for a file that the outer fork serves, and that exceeds the host's cache.
 FILE_PARENT = """
 import hashlib, os, pathlib, time, flockfork

@@ -43,11 +43,10 @@ void AttemptSet::KillFencedAttempts(const ForkState& state) const {
   const absl::MutexLock lock(&mutex_);
   for (const auto& attempt : attempts_) {
     const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
-    if (state.is_removed) {
-      attempt->Kill({kKilledReason});
-    } else if (state.IsCommitted() &&
-               IsFenced(state.record, state.members[identity.member_id], identity.attempt)) {
-      attempt->KillExceptSnapshots({kKilledReason}, state.record.is_killed());
+    if (state.is_removed ||
+        (state.IsCommitted() &&
+         IsFenced(state.record, state.members[identity.member_id], identity.attempt))) {
+      attempt->KillExceptSnapshots({kKilledReason}, state.is_removed || state.record.is_killed());
     }
   }
 }
