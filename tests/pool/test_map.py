@@ -119,6 +119,9 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
         "os.system('find $(/bin/pwd -P)')",
         "os.system('find $(/bin/pwd -P)/')",
         "os.system('tar -c . >/dev/null')",
+        "os.system('start=$(/bin/pwd -P); cd /; find $start')",
+        "os.system('start=$(/bin/pwd -P); cd /; ls $start')",
+        "os.system('cd /; cd - && ls')",
     ],
 )
 def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd, call):
@@ -135,6 +138,13 @@ def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool,
     job = create_job_in_private_directory(tmp_path, f"print(os.popen('{script}').read())")
     run_map_on_private_file_system(shared_pool, job)
     assert job.read_output_lines()[-1] == "b"
+
+
+def test_task_can_return_to_a_missing_working_directory(shared_pool, tmp_path):
+    statement = "print(os.popen('cd / && cd - >/dev/null && /bin/pwd -P').read(), end='')"
+    job = create_job_in_private_directory(tmp_path, statement)
+    run_map_on_private_file_system(shared_pool, job)
+    assert job.read_output_lines()[-1] == f"{tmp_path}/private/sample"
 
 
 def test_task_can_delete_its_temporary_working_directory(shared_pool, tmp_path):

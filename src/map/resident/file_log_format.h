@@ -37,7 +37,9 @@ enum class FileAccess : uint32_t {
   kDetachment,        // The file is open for writing at the fork point, so tasks get copies.
   kFailedLinkLookup,  // lstat(2) has not found the path.
   kFailedResolution,  // The same, right after lstat(2) of its directory, as in realpath(3).
-  kWorkingDirectory,  // That of the fork point. It is the first entry of a task.
+  // That of the fork point. It is the first entry of a task. If the host lacks it, version.inode is
+  // the task's descriptor of its substitute.
+  kWorkingDirectory,
 };
 
 inline bool IsFailedLookup(FileAccess access) {

@@ -86,10 +86,38 @@ absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
 }
 
 // Combines the device and the inode.
-uint64_t ReadWorkingDirectoryId() {
+uint64_t ReadDirectoryId(const char* path) {
   struct stat status {};
-  stat(".", &status);
+  stat(path, &status);
   return (status.st_dev << 32) ^ status.st_ino;
+}
+
+bool IsInDeletedDirectory() {
+  char byte = 0;
+  return syscall(SYS_getcwd, &byte, sizeof byte) < 0 && errno == ENOENT;
+}
+
+struct TaskWorkingDirectory {
+  std::filesystem::path path;  // At the fork point.
+  uint64_t id = 0;
+  int substitute_fd = 0;  // In the task's process. 0 unless its host lacks `path`.
+
+  bool IsNamedBy(const char* name) const {
+    return (path / name / "").lexically_normal() == path / "";
+  }
+};
+
+std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory() {
+  const UniqueFd fd(
+      TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+  FileLogEntry entry;
+  if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
+      entry.access != FileAccess::kWorkingDirectory) {
+    return std::nullopt;
+  }
+  std::string path(entry.path_length, '\0');
+  if (pread(fd.Get(), path.data(), path.size(), sizeof entry) <= 0) return std::nullopt;
+  return TaskWorkingDirectory{path, entry.device, static_cast<int>(entry.version.inode)};
 }
 
 // File times come from the coarse clock, so a second write within one tick keeps the version.
@@ -113,31 +141,37 @@ absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory) {
   }
   GetTaskLogPointer() =
       new TaskLog{true, time_ns, GetProcPath(getpid(), absl::StrCat("fd/", fd)), fd, GetFileId(fd)};
-  FF_RETURN_IF_ERROR(
-      AppendEntry({.device = ReadWorkingDirectoryId(), .access = FileAccess::kWorkingDirectory},
-                  working_directory));
+  FileLogEntry entry{.device = ReadDirectoryId("."), .access = FileAccess::kWorkingDirectory};
+  if (IsInDeletedDirectory()) {
+    const UniqueFd substitute(static_cast<int>(syscall(SYS_open, ".", O_PATH | O_CLOEXEC)));
+    entry.version.inode = std::max(0, fcntl(substitute.Get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  }
+  FF_RETURN_IF_ERROR(AppendEntry(entry, working_directory));
   return fd;
 }
 
 std::optional<std::string> FindTaskWorkingDirectory() {
-  const UniqueFd fd(
-      TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
-  FileLogEntry entry;
-  if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
-      entry.access != FileAccess::kWorkingDirectory || entry.device != ReadWorkingDirectoryId()) {
-    return std::nullopt;
-  }
-  std::string path(entry.path_length, '\0');
-  return pread(fd.Get(), path.data(), path.size(), sizeof entry) > 0 ? std::optional(path)
-                                                                     : std::nullopt;
+  const std::optional<TaskWorkingDirectory> directory = ReadTaskWorkingDirectory();
+  if (!directory.has_value() || directory->id != ReadDirectoryId(".")) return std::nullopt;
+  return directory->path;
 }
 
 bool IsMissingWorkingDirectory(const char* path) {
-  if (char byte = 0;
-      *path == '\0' || syscall(SYS_getcwd, &byte, sizeof byte) >= 0 || errno != ENOENT)
-    return false;
-  const std::optional<std::filesystem::path> directory = FindTaskWorkingDirectory();
-  return directory.has_value() && (*directory / path / "").lexically_normal() == *directory / "";
+  return FindWorkingDirectorySubstitute(path).has_value();
+}
+
+std::optional<std::string> FindWorkingDirectorySubstitute(const char* path) {
+  if (*path == '\0' || !GetTaskLog().is_in_task) return std::nullopt;
+  const bool is_in_deleted_directory = IsInDeletedDirectory();
+  if (!is_in_deleted_directory && *path != '/') return std::nullopt;
+  const std::optional<TaskWorkingDirectory> directory = ReadTaskWorkingDirectory();
+  if (!directory.has_value() || !directory->IsNamedBy(path)) return std::nullopt;
+  if (is_in_deleted_directory && directory->id == ReadDirectoryId(".")) return ".";
+  if (*path != '/' || directory->substitute_fd == 0) return std::nullopt;
+  const std::string link = std::filesystem::path(GetTaskLog().path)
+                               .replace_filename(absl::StrCat(directory->substitute_fd, "/."));
+  // The program can have reused the descriptor number.
+  return directory->id == ReadDirectoryId(link.c_str()) ? std::optional(link) : std::nullopt;
 }
 
 int64_t GetTaskStartNanoseconds() { return GetTaskLog().start_time_ns; }

@@ -16,9 +16,11 @@ absl::StatusOr<int> CreateTaskFileLog(const std::string& working_directory);
 // Returns that `working_directory`, unless the caller has moved to another directory.
 std::optional<std::string> FindTaskWorkingDirectory();
 
-// Returns whether the caller is in the substitute for a working directory that its host lacks, and
-// `path` names that directory.
+// Returns whether `path` names that `working_directory`, and the task's host lacks it.
 bool IsMissingWorkingDirectory(const char* path);
+
+// In that case, returns a path of the deleted directory in which the task has started.
+std::optional<std::string> FindWorkingDirectorySubstitute(const char* path);
 
 // Returns the time of CreateTaskFileLog in all those processes, by ReadFileClockNanoseconds, and
 // else 0.

@@ -81,7 +81,8 @@ int CallWithPath(int directory_fd, const char* path, int flags, Function functio
     CallShim([&](Shim& shim) {
       const UniqueFd stub = shim.CreateInputStub(directory_fd, path);
       if (stub.IsValid()) result = function(stub.Get(), "", flags | AT_EMPTY_PATH);
-      if (IsMissingWorkingDirectory(path)) result = function(AT_FDCWD, ".", flags);
+      if (const auto substitute = FindWorkingDirectorySubstitute(path))
+        result = function(AT_FDCWD, substitute->c_str(), flags);
     });
   }
   return ReportLookup(result, directory_fd, path, flags);
@@ -147,7 +148,10 @@ int InterposeChangeDirectory(const char* path) {
   if (fd.has_value() && fd->IsValid()) return fchdir(fd->Get());
   int64_t result = fd.has_value() ? -1 : syscall(SYS_chdir, path);
   if (result != 0 && errno == ENOENT) {
-    CallShim([&](Shim& /*shim*/) { result = IsMissingWorkingDirectory(path) ? 0 : -1; });
+    CallShim([&](Shim& /*shim*/) {
+      if (const auto substitute = FindWorkingDirectorySubstitute(path))
+        result = syscall(SYS_chdir, substitute->c_str());
+    });
   }
   return ReportLookup(result, AT_FDCWD, path, /*flags=*/0);
 }
