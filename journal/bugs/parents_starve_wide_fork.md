@@ -19,3 +19,7 @@ A fork does not start if its parent would exceed `max_fork_count` on a host that
 **Memory** (`parent_memory_starves_wide_fork`, found by a tester (a model), area `rcluster`). That condition compared only the fork count. With
 `memory_limit_mib=1000`, a fork that needed 850 MiB per clone timed out after 90 s, while 298 younger forks completed. The condition now also
 compares the snapshot with the memory. `SnapshotsOfSmallForksDoNotTakeTheMemoryOfAWideFork` was seen to fail on the old code.
+
+**Restarts** (`parents_starve_restart`, from the same tester). New parents kept the only usable host at `max_fork_count`, so a lost clone failed at
+its restart timeout while 192 newer forks completed. The condition now also covers the hosts that a restart holds after a failed round.
+`ParentsOfNewForksDoNotTakeTheHostThatARestartWaitsFor` was seen to fail on the old code.

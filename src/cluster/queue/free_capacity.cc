@@ -85,8 +85,8 @@ std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
 }
 
 bool FreeCapacity::WouldParentDisplaceHold(const ForkOccupancy& fork) const {
-  const auto host = overdue_hold_capacities_.find(fork.parent_host_name);
-  if (host == overdue_hold_capacities_.end()) return false;
+  const auto host = protected_capacities_.find(fork.parent_host_name);
+  if (host == protected_capacities_.end()) return false;
   const Resources total = GetHostUsage(usage_, host->first).GetTotal();
   const Resources snapshot = ComputeSnapshotResources(fork.placement.demand);
   return total.fork_count + snapshot.fork_count > host->second.fork_count ||
@@ -139,6 +139,7 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
       AddClone(candidate.host.name(), placement.demand);
     }
   }
+  ProtectFromParents(candidates, /*is_suspendable=*/fork.is_elastic);
 }
 
 bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
@@ -149,15 +150,18 @@ bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t ela
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);
   for (const Candidate& candidate : candidates) HoldHost(request.fork_id, candidate, demand);
-  if (!is_overdue) return true;
-  const std::vector<std::string>& held_names = holds_[request.fork_id].host_names;
-  const std::set<std::string_view> names(held_names.begin(), held_names.end());
+  if (is_overdue) ProtectFromParents(candidates, /*is_suspendable=*/true);
+  return true;
+}
+
+void FreeCapacity::ProtectFromParents(std::span<const Candidate> candidates, bool is_suspendable) {
+  std::set<std::string_view> names;
+  for (const Candidate& candidate : candidates) names.insert(candidate.host.name());
   for (const proto::HostRecord& record : hosts_) {
     const std::string& name = record.host().name();
-    if (names.contains(name) && !is_hold_suspended_(name))
-      overdue_hold_capacities_[name] = GetHostCapacity(record);
+    if (names.contains(name) && !(is_suspendable && is_hold_suspended_(name)))
+      protected_capacities_[name] = GetHostCapacity(record);
   }
-  return true;
 }
 
 }  // namespace flockfork

@@ -43,7 +43,8 @@ class FreeCapacity {
                                        uint32_t elapsed_delay_count) const;
 
   // Hosts never refuse a parent, so the start of `fork` could take the room that its parent's host
-  // keeps for an overdue request. Tells whether it would exceed max_fork_count or the memory there.
+  // keeps for a restart or an overdue request. Tells whether it would exceed max_fork_count or the
+  // memory there.
   bool WouldParentDisplaceHold(const ForkOccupancy& fork) const;
 
   // Adds the snapshot, which the parent's host counts from the commit.
@@ -67,10 +68,13 @@ class FreeCapacity {
   std::vector<std::string> ListFreeHosts(const PlacementRequest& placement,
                                          const ForkOccupancy& fork, size_t max_count) const;
 
+  // Makes WouldParentDisplaceHold check these hosts.
+  void ProtectFromParents(std::span<const Candidate> candidates, bool is_suspendable);
+
   const std::span<const proto::HostRecord> hosts_;
   PoolUsage usage_;
   HostHolds holds_;
-  std::map<std::string, Resources> overdue_hold_capacities_;  // By host name.
+  std::map<std::string, Resources> protected_capacities_;  // By host name.
   const HostPredicate is_hold_suspended_;
   // The capacity of each host with room for the smallest possible clone. Few in a full pool.
   std::map<std::string, Resources> open_hosts_;
