@@ -18,13 +18,15 @@ Hook = Callable[[], object]
 @contextlib.contextmanager
 def unfreeze_objects() -> Iterator[None]:
     """The searches of the gc module omit frozen objects."""
-    is_frozen = gc.get_freeze_count() > 0
+    # Python 3.12 also counts immortal objects, but only the program's gc.freeze() hides a module.
+    if gc.get_freeze_count() == 0 or any(entry is sys for entry in gc.get_referrers(vars(sys))):
+        yield
+        return
     gc.unfreeze()
     try:
         yield
     finally:
-        if is_frozen:
-            gc.freeze()
+        gc.freeze()
 
 
 def _find_hook_list(parameter_name: str) -> list[Hook]:

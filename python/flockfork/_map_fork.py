@@ -5,6 +5,7 @@ import logging
 import math
 import posix
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -52,6 +53,10 @@ class ForkRequest:
         prepare_clone: Hook,
     ) -> Cluster:
         """The child that the daemon captures calls `prepare_child` first."""
+        # If this warning is an error, Python 3.15 raises it instead of returning the child's PID.
+        warnings.filterwarnings(
+            "ignore", "This process .* is multi-threaded", DeprecationWarning, r"flockfork\."
+        )
         # The parent runs no bytecode, so no KeyboardInterrupt separates the library from the PID.
         functions = (posix.fork, prepare_child)
         results: Iterator[int] = filter(None, map(methodcaller("__call__"), functions))

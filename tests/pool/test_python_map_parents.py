@@ -62,6 +62,33 @@ def test_other_threads_do_not_act_in_clones(run_script):
     """)
 
 
+def test_immortal_objects_do_not_make_map_freeze_the_parent(run_script):
+    run_script("""
+        import gc
+        count_frozen_objects = gc.get_freeze_count
+        gc.get_freeze_count = lambda: count_frozen_objects() + 375  # As in Python 3.12.
+        assert map_items(abs, [-1]) == [1]
+        assert any(entry is globals() for entry in gc.get_objects())
+    """)
+
+
+def test_fork_warning_is_no_error(run_script):
+    run_script("""
+        import posix, warnings
+        def fork_like_python_3_15():
+            if pid := os.fork():
+                message = f"This process (pid={os.getpid()}) is multi-threaded, use of fork() may"
+                warnings.warn(message, DeprecationWarning, stacklevel=2)
+            return pid
+        posix.fork = fork_like_python_3_15
+        warnings.simplefilter("error", DeprecationWarning)
+        assert map_items(abs, [-1]) == [1]
+        with raises(DeprecationWarning):
+            if posix.fork() == 0:
+                os._exit(0)
+    """)
+
+
 def test_locks_of_other_threads_are_free_in_clones(run_script):
     run_script("""
         import pathlib, select
