@@ -9,3 +9,6 @@ Found by a tester (a model), area `clients`.
 **Fix.** It refuses `/dev/stdout` too.
 
 **Test.** `test_read_file_on_standard_output_is_refused`, seen to fail on the old code.
+
+**Other names** (`bowtie2_reads_on_dash_miss_output`, found by a tester (a model), area `rmemory`). `--un -` and `--al -` created a file named `-`,
+and `/dev/./stdout` or a link passed the comparison of the text. These are now refused too; the test's three new cases were seen to fail on the old code.

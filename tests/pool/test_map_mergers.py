@@ -393,8 +393,10 @@ def test_file_without_a_merger_is_refused(shared_pool, create_job, command, expe
     job.assert_no_output_remains()
 
 
-def test_read_file_on_standard_output_is_refused(shared_pool, tmp_path, index_directory):
-    command = ["bowtie2", "-x", f"{index_directory}/genome", "--un", "/dev/stdout", "-U", "{}"]
+@pytest.mark.parametrize("path", ["/dev/stdout", "-", "/dev/./stdout", "link"])
+def test_read_file_on_standard_output_is_refused(shared_pool, tmp_path, index_directory, path):
+    (tmp_path / "link").symlink_to("/dev/fd/1")
+    command = ["bowtie2", "-x", f"{index_directory}/genome", "--un", path, "-U", "{}"]
     job = MapJob(tmp_path, command, (["@read\nNNNN\n+\nIIII\n"],))
     result = shared_pool.run_command(*job.format_arguments(), cwd=tmp_path, check=False)
     assert result.returncode == 1 and "names a descriptor" in result.stderr, result.stderr

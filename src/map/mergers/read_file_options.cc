@@ -1,5 +1,6 @@
 #include "map/mergers/read_file_options.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include "map/formats/read_extraction.h"
@@ -41,6 +42,18 @@ void AddReadFiles(const std::string& option, const fs::path& path, proto::MergeP
   }
 }
 
+// The last link of such a path leads to the command's own standard output.
+bool LeadsToStandardOutput(fs::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int count = 0; count < kMaxLinkCount && is_symlink(path, error); ++count) {
+    if (path.filename() == "1" && equivalent(path.parent_path(), "/proc/self/fd", error))
+      return true;
+    path = path.parent_path() / read_symlink(path, error);
+  }
+  return false;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> TakeReadFileOptions(const ProcessDescription& wrapper,
@@ -57,7 +70,10 @@ absl::StatusOr<std::vector<std::string>> TakeReadFileOptions(const ProcessDescri
     const std::string path = GetOptionValue(arguments, option);
     std::error_code error;
     if (path.empty() || is_directory(wrapper.LocateFile(path), error)) continue;
-    if (path == "/dev/stdout" || path.starts_with("/dev/fd/") || path.starts_with("/proc/")) {
+    // Perl's open takes "-" for standard output, unless the wrapper extends the name or compresses.
+    if ((path == "-" && !absl::StrContains(option + 2, '-')) || path == "/dev/stdout" ||
+        path.starts_with("/dev/fd/") || path.starts_with("/proc/") ||
+        LeadsToStandardOutput(wrapper.LocateFile(path))) {
       return absl::InvalidArgumentError(absl::StrCat(
           option, " ", path, " names a descriptor of the program; use a file or a FIFO"));
     }
