@@ -25,3 +25,8 @@ undecided for as long as its owner runs, and was not built.
 `test_job_succeeds_although_its_host_is_cut_off_after_the_last_task`, but there only because it waits for the new value.
 `FinishedTasksLeaveOnlyAForkWithAFailedCloneUndecided` and `UndecidedForkThatAnEarlierReleaseListsAsFailedFails` need that value too.
 `test_final_state_stays_when_the_queue_completes_later` now makes its fork final by a kill.
+
+**The wait for that write ended early** (`clone_failure_races_with_last_task`, found by a tester (a model), area `rcluster`). If the clone exited 1 right
+after the last task, 15 of 20 jobs were still listed as failed. Its host waits for the queue to close the stream, but OpenSSL answered the
+worker's `shutdown` with an alert at once. With `SSL_OP_IGNORE_UNEXPECTED_EOF` it sends none; frames carry their sizes, so no truncation is hidden.
+`test_clone_that_fails_right_after_the_last_task_does_not_fail_the_job` was seen to fail on the old code.

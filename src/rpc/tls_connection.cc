@@ -74,6 +74,9 @@ absl::StatusOr<TlsContext> TlsContext::Create(const TlsFiles& files) {
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_NO_AUTO_CHAIN);
+  // Frames carry their sizes. An alert in reply to the peer's shutdown(2) would end its wait for
+  // this side's close.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
   return TlsContext(std::move(owner));
 }
 

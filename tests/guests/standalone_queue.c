@@ -1,7 +1,7 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
  * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
- * exit_before_receipt|close|nested|started|no_claim|dismissal|submit_first */
+ * exit_before_receipt|fail_last|close|nested|started|no_claim|dismissal|submit_first */
 #include <errno.h>
 #include <pthread.h>
 #include <stdlib.h>
@@ -140,6 +140,21 @@ static void close_after_last_output(int should_exit) {
   ff_close_cluster(queue);
 }
 
+static void fail_right_after_last_task(void) {
+  const ff_fork_options options = {.clone_count = 1, .max_attempts = 1, .timeout_ms = 60000};
+  ff_cluster* cluster = NULL;
+  ff_task task;
+  if (ff_fork_for_task_queue(&options, 0, &address, &cluster) != 0) {
+    EXPECT(ff_claim_task(cluster, &task, -1) == 1);
+    ff_complete_task(cluster, task.id, "", 0);
+    _exit(1);
+  }
+  EXPECT(ff_join_clones(cluster, -1) == 0);
+  dprintf(STDOUT_FILENO, "%s\n", ff_get_fork_id(cluster));
+  EXPECT(receive_output() == 1);
+  EXPECT(receive_output() == 0);
+}
+
 /* Needs a pool with room for two clones. */
 static void fork_workers_from_exiting_clones(void) {
   ff_cluster* cluster = NULL;
@@ -222,6 +237,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "queued") == 0) report_failed_start();
   if (strcmp(arguments[1], "kill") == 0) kill_after_last_output();
   if (strcmp(arguments[1], "exit_before_receipt") == 0) close_after_last_output(1);
+  if (strcmp(arguments[1], "fail_last") == 0) fail_right_after_last_task();
   if (strcmp(arguments[1], "close") == 0) close_after_last_output(0);
   if (strcmp(arguments[1], "nested") == 0) fork_workers_from_exiting_clones();
   if (strcmp(arguments[1], "started") == 0) receive_after_queue_timeout();

@@ -72,6 +72,12 @@ def test_owner_decides_a_fork_whose_clone_fails_after_the_last_task(shared_pool,
     assert shared_pool.run_command("wait", fork_id, check=False).returncode == (ending == "exit")
 
 
+def test_clone_that_fails_right_after_the_last_task_does_not_fail_the_job(shared_pool):
+    for _ in range(10):
+        fork_id = shared_pool.run_guest("standalone_queue", "fail_last").stdout.strip()
+        shared_pool.run_command("wait", fork_id)
+
+
 def test_final_state_stays_when_the_queue_completes_later(shared_pool):
     guest = shared_pool.start_guest("standalone_queue", "exit_before_receipt")
     fork_id = guest.stdout.readline().strip()
