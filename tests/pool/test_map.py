@@ -324,9 +324,10 @@ def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path
     if is_killed:
         pool.run_command("kill", fork_id)
     pool.inject_fault("all", "restart")
-    wait_until(lambda: pool.read_json("inspect", fork_id)["state"] != "running")
+    wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
     stdout, stderr = process.communicate(timeout=120)
     assert (process.returncode, "the fork was killed" in stderr) == (is_killed, is_killed), stderr
+    wait_until(lambda: pool.read_json("inspect", fork_id)["state"] != "running")
     is_complete = stdout == "".join(READS[0] * 20)
     assert is_killed or is_complete
 
