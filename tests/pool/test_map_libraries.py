@@ -133,3 +133,16 @@ int main(int argc, char** argv) {
     job = MapJob(tmp_path, ["./program", "{}"], READS)
     job.run_map(shared_pool, "--fork-at", "read")
     assert job.output_path.read_text() == "".join(READS[0])
+
+
+def test_program_can_contain_its_address_sanitizer(shared_pool, tmp_path):
+    source = """#include <stdio.h>
+const char* __asan_default_options(void) { return "detect_leaks=0"; }
+int main(int argument_count, char** arguments) {
+  FILE* input = fopen(arguments[1], "r");
+  for (int byte; (byte = fgetc(input)) != EOF;) putchar(byte);
+}"""
+    compile_source(tmp_path, source, "-fsanitize=address", "-static-libasan", "-o", "program")
+    job = MapJob(tmp_path, ["./program", "{}"], READS)
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "".join(READS[0])

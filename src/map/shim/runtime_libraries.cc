@@ -47,7 +47,9 @@ absl::Status LoadRuntimeLibraries() {
   const int binding_flag =
       dlsym(RTLD_DEFAULT, "__sanitizer_set_report_path") == nullptr ? RTLD_DEEPBIND : 0;
   const std::string path = GetShimDirectory() + "flockfork/libflockfork_isal.so";
-  void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL | binding_flag);
+  // A sanitizer within the executable exports only its interceptors, which this skips.
+  const auto open_library = reinterpret_cast<decltype(&dlopen)>(dlsym(RTLD_NEXT, "dlopen"));
+  void* const library = open_library(path.c_str(), RTLD_NOW | RTLD_LOCAL | binding_flag);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the error belongs to the calling thread.
   if (library == nullptr) return absl::NotFoundError(dlerror());
   FF_FOR_EACH_ISAL_FUNCTION(FF_RESOLVE_FORWARDER)
