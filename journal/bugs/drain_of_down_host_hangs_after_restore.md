@@ -19,3 +19,7 @@ discard it.
 
 **Also fixed.** `remove` refused a fork that the janitor had finished, if a lost clone had recorded its usage but not its exit: that looked like a
 clone that serves a nested fork. Test: `RemovesAFinishedForkWhoseLostCloneServedANestedFork`.
+
+**The reverse case** (`drain_hangs_if_other_replica_host_is_down`, found by a tester (a model), area `operator`). The drained host was up and lacked
+its replica, and the other host was down. The check ran only for a drained host that was down. It now runs after 10 s without progress in either case.
+The test's second case was seen to fail on the old code.

@@ -58,16 +58,22 @@ absl::Status CheckEvacuation(const HostContext& context, const std::string& host
   const ReplicaEntry& entry = entries.front();
   FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context, host_name, entry));
   if (!result) return absl::OkStatus();
-  for (const std::string& other_name : result->record().replica_hosts()) {
-    if (other_name == host_name) continue;
+  std::vector<std::string> down_names;
+  for (const std::string& name : result->record().replica_hosts()) {
+    if (!context.hosts.FindLiveHost(name, GetEtcdDeadline()).ok()) {
+      down_names.push_back(name);
+      continue;
+    }
     absl::Status status = context.MakeReplicaClient().VerifyReplica(
-        other_name, *result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token);
+        name, *result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token);
     if (!absl::IsDataLoss(status)) return status;
   }
-  return absl::DataLossError(absl::StrFormat(
-      "only host %1$s can still have the result of clone %2$d of fork %3$s; start its daemon, or "
-      "give the fork up with `flockfork remove %3$s`",
-      host_name, entry.clone_id, entry.fork_id));
+  if (down_names.size() != 1) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrFormat("%1$s is down: only host %1$s can still have the result of clone %2$d of "
+                      "fork %3$s; start its daemon, or "
+                      "give the fork up with `flockfork remove %3$s`",
+                      down_names.front(), entry.clone_id, entry.fork_id));
 }
 
 absl::Status ReplicaRepair::RunPass(TimePoint now, const std::stop_token& stop_token,

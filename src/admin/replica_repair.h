@@ -17,8 +17,8 @@ namespace flockfork {
 absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
     const HostContext& context, const std::string& host_name, const ReplicaEntry& entry);
 
-// Checks the first result that the ledger lists on `host_name`. Returns DataLoss if the host of its
-// other replica reports it as missing or corrupt, so that it can be copied only from `host_name`.
+// Checks the first result that the ledger lists on `host_name`. Returns DataLoss if one of its
+// hosts is down, and the other reports it as missing or corrupt.
 absl::Status CheckEvacuation(const HostContext& context, const std::string& host_name,
                              const std::stop_token& stop_token);
 

@@ -45,8 +45,7 @@ absl::Status ListHosts(const HostArguments& arguments) {
 class EvacuationMonitor {
  public:
   absl::Status CheckProgress(const AdminClient& client, const proto::HostStatus& host) {
-    if (std::exchange(replica_count_, host.replica_count()) != host.replica_count() ||
-        host.is_up()) {
+    if (std::exchange(replica_count_, host.replica_count()) != host.replica_count()) {
       check_interval_ = kFirstCheckInterval;
       check_time_ = Clock::now() + check_interval_;
     }
@@ -55,7 +54,7 @@ class EvacuationMonitor {
     const absl::Status status = client.ChangeHost(Request::CHECK_EVACUATION, host_name);
     check_interval_ = std::min(2 * check_interval_, kMaxCheckInterval);  // It reads a whole result.
     check_time_ = Clock::now() + check_interval_;
-    return absl::IsDataLoss(status) ? AddContext(status, host_name + " is down") : absl::OkStatus();
+    return absl::IsDataLoss(status) ? status : absl::OkStatus();
   }
 
  private:

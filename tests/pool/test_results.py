@@ -358,14 +358,18 @@ def test_drain_ends_although_a_listed_result_no_longer_exists(create_pool):
     assert hosts[0] not in get_replica_hosts(pool, fork_id)
 
 
-def test_drain_names_a_result_that_only_a_host_that_is_down_can_have(create_pool):
+@pytest.mark.parametrize("is_drained_host_down", [True, False])
+def test_drain_names_a_result_that_only_a_host_that_is_down_can_have(
+    create_pool, is_drained_host_down
+):
     """A restore of etcd that brings back a removed fork leaves the same state."""
     pool = create_pool(2)
     fork_id = run_fork(pool, 1, 1)
     other_host, down_host = sorted(get_replica_hosts(pool, fork_id))
     pool.inject_fault(down_host, "kill")
     find_replica(pool, other_host, fork_id).unlink()
-    drain = pool.run_command("drain", down_host, check=False, timeout_seconds=120)
+    drained_host = down_host if is_drained_host_down else other_host
+    drain = pool.run_command("drain", drained_host, check=False, timeout_seconds=120)
     assert drain.returncode == 1
     assert f"`flockfork remove {fork_id}`" in drain.stderr
     assert down_host in get_replica_hosts(pool, fork_id)
