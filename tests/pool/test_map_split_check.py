@@ -530,25 +530,10 @@ def test_deduplication_by_name_needs_unique_names(shared_pool, tmp_path, record)
     assert job.read_output_lines() == job.run_standalone()
 
 
-@pytest.mark.parametrize(
-    "second_mate, key, other_key",
-    [("2:N:0 x\nACGT", "header", "name $0"), ("1:N:0 x\nTTGA", "name $0", "header")],
-)
-def test_concatenated_mates_are_no_duplicates_if_the_program_tells_them_apart(
-    shared_pool, tmp_path, second_mate, key, other_key
-):
-    def create_job(key, records):
-        script = f"/^>/ {{ header = $0; name = $1; next }} !seen[{key}]++"
-        return MapJob(tmp_path, ["awk", script, "{}"], (records,))
-
-    mates = ["1:N:0 x\nACGT", second_mate]
-    records = [f">read{index} {mate}\n" for mate in mates for index in range(4000)]
-    assert_refusal(shared_pool, create_job(other_key, records), SPLIT_REFUSAL, '"read0"')
-    job = create_job(key, [*records, records[3500]])
-    assert_refusal(shared_pool, job, SPLIT_REFUSAL, '"read3500"')
-    job = create_job(key, records)
-    job.run_map(shared_pool)
-    assert job.read_output_lines() == job.run_standalone()
+def test_deduplication_by_name_and_mate_number_is_refused(shared_pool, tmp_path):
+    records = [f">read{index} 1:N:0:{tag}\nACGT\n" for tag in "AC" for index in range(4000)]
+    command = ["awk", "/^>/ && !seen[$1, substr($2, 1, 1)]++", "{}"]
+    assert_refusal(shared_pool, MapJob(tmp_path, command, (records,)), SPLIT_REFUSAL, '"read0"')
 
 
 def test_repeated_names_are_accepted_for_other_programs(shared_pool, tmp_path):

@@ -313,10 +313,10 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   }
 
   absl::Status SubmitTasks() {
-    RepeatedNameCheck name_check(split_check_.record_key.value_or(RecordKey()));
+    RepeatedNameCheck name_check;
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
-      if (split_check_.record_key.has_value()) FF_RETURN_IF_ERROR(name_check.AddTask(task));
+      if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
       if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
       if (!task.is_last) has_several_tasks_ = true;
       encoding_.AddRequest(task);

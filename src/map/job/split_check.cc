@@ -176,44 +176,17 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   return outputs->IsInformative(comparator);
 }
 
-// Returns whether `texts` and `later_texts` give another line count in one task than in two, or
-// std::nullopt if the program rejects them. Counting lines ignores times and order.
-absl::StatusOr<std::optional<bool>> TestRecordsInteract(const InputTexts& texts,
-                                                        const InputTexts& later_texts,
-                                                        const CheckedProgram& program) {
-  std::vector<InputTexts> runs = {ConcatenateTexts(texts, later_texts), texts};
-  if (later_texts != texts) runs.push_back(later_texts);
-  const auto outputs = program.run_samples(runs);
-  if (absl::IsAborted(outputs.status())) return std::nullopt;
+// The sample's duplicates have new names, since a program may keep its reads in a dictionary. This
+// runs `texts` twice in one task, and in two tasks. Counting lines ignores times and order.
+absl::StatusOr<bool> TestRepeatedNames(const InputTexts& texts, const CheckedProgram& program) {
+  const auto outputs = program.run_samples(std::array{ConcatenateTexts(texts, texts), texts});
+  // A program that rejects repeated names gives no wrong answer for them.
+  if (absl::IsAborted(outputs.status())) return false;
   FF_RETURN_IF_ERROR(outputs.status());
   const auto whole = program.merge_outputs(std::span(*outputs).first(1));
-  const auto split = program.merge_outputs(std::array{(*outputs)[1], outputs->back()});
-  const auto count_lines = [](const std::string& text) { return std::ranges::count(text, '\n'); };
-  // Records that the program filters out cannot interact.
-  if (!whole.ok() || !split.ok() ||
-      2 * count_lines(outputs->back().text) < count_lines((*outputs)[1].text)) {
-    return std::nullopt;
-  }
-  return count_lines(*whole) != count_lines(*split);
-}
-
-// The sample's duplicates have new names, since a program may keep its reads in a dictionary. This
-// repeats `texts` with their names. Concatenated mate files do so too, but differ in other parts.
-absl::StatusOr<std::optional<RecordKey>> FindRecordKey(const InputTexts& texts,
-                                                       const CheckedProgram& program) {
-  FF_ASSIGN_OR_RETURN(std::optional<bool> interact, TestRecordsInteract(texts, texts, program));
-  // A program that rejects repeated names gives no wrong answer for them.
-  if (!interact.value_or(false)) return std::nullopt;
-  RecordKey key;
-  for (const auto part : {&RecordKey::has_description, &RecordKey::has_sequence}) {
-    RecordKey altered_parts;
-    altered_parts.*part = true;
-    InputTexts altered_texts = texts;
-    altered_texts[0] = AlterRecords(texts[0], altered_parts);
-    FF_ASSIGN_OR_RETURN(interact, TestRecordsInteract(texts, altered_texts, program));
-    key.*part = !interact.value_or(true);
-  }
-  return key;
+  const auto split = program.merge_outputs(std::array{outputs->back(), outputs->back()});
+  return whole.ok() && split.ok() &&
+         std::ranges::count(*whole, '\n') != std::ranges::count(*split, '\n');
 }
 
 // Returns whether a larger sample could reach a limit that `sample` does not.
@@ -261,7 +234,7 @@ absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read
   FF_RETURN_IF_ERROR(is_conclusive.status());
   // A known aligner treats each read by itself.
   if (is_complete || program.may_reorder_lines) return result;
-  FF_ASSIGN_OR_RETURN(result.record_key, FindRecordKey(first_task, program));
+  FF_ASSIGN_OR_RETURN(result.relates_equal_names, TestRepeatedNames(first_task, program));
   return result;
 }
 

@@ -9,7 +9,6 @@
 
 #include "base/status.h"
 #include "map/job/input_sample.h"
-#include "map/job/repeated_name_check.h"
 #include "map/task_output.h"
 
 namespace flockfork {
@@ -44,8 +43,7 @@ using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(si
 
 // What the sample has shown about a program that passes.
 struct SplitCheckResult {
-  // Set if its output depends on the cuts for an input that repeats a name and these parts.
-  std::optional<RecordKey> record_key;
+  bool relates_equal_names = false;  // Its output depends on the cuts if the input repeats a name.
   bool has_varying_records = false;  // Between two runs on the same input.
 };
 
