@@ -8,6 +8,6 @@ Found by a tester (a model), area `clients`.
 the container, and skipped the comparison of the tasks' files.
 
 **Fix.** For each file that a task has missed, a child process enters that namespace and looks for it. The job fails if the file is there.
-Contents, listings and directories are still not compared there.
+Bind mounts are compared as usual. The image's own directories are not: `task_misses_directory_of_fuse_container`.
 
 **Test.** `test_task_cannot_miss_a_file_below_a_fuse_root`, seen to fail on the old code.

@@ -20,7 +20,8 @@ flockfork_list_sources(command_sources test_sources
 list(FILTER test_sources EXCLUDE REGEX "^(formats|input|sort/worker|worker)/")
 flockfork_add_library(map
   SOURCES ${command_sources}
-  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto PkgConfig::archive)
+  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto ff_process
+    PkgConfig::archive)
 
 add_subdirectory(profiles)
 

@@ -131,17 +131,33 @@ def test_apptainer_image_file(site, image_directory, expected_records, tmp_path)
     assert report == dict.fromkeys(("parent", "clone", "restarted", "nested"), expected_results)
 
 
-def test_task_cannot_miss_a_file_below_a_fuse_root(site, tmp_path):
-    create_image_directory(tmp_path / "image", Path("/usr/bin/mawk"))
-    (tmp_path / "image/usr/lib64").symlink_to("lib")
-    (tmp_path / "image/usr/settings").write_text("label\n")
-    command = [find_apptainer(), "--silent", "build", tmp_path / "image.sif", tmp_path / "image"]
+@pytest.fixture(scope="session")
+def fuse_container_prefix(site, tmp_path_factory):
+    root = tmp_path_factory.mktemp("fuse") / "image"
+    create_image_directory(root, Path("/usr/bin/mawk"), Path("/usr/bin/hisat2-align-s"))
+    (root / "usr/lib64").symlink_to("lib")
+    (root / "usr/settings").write_text("label\n")
+    command = [find_apptainer(), "--silent", "build", f"{root}.sif", root]
     subprocess.run(command, check=True, env=site.pool.environment)
-    container = format_apptainer(site, tmp_path / "image.sif", "--compat")
+    return format_apptainer(site, f"{root}.sif", "--compat")
+
+
+def test_files_are_merged_below_a_fuse_root(site, fuse_container_prefix, index_directory):
+    for path in index_directory.glob("genome.*.ht2"):
+        shutil.copy(path, site.directory / "data")
+    summary_path = site.work_directory / "fuse_summary.txt"
+    options = ["--no-spliced-alignment", "-x", "/data/genome", "--summary-file", summary_path, "-U"]
+    command = [*fuse_container_prefix, "hisat2-align-s", *options, "{}"]
+    site.run_command("map", *MAP_OPTIONS, "--output=/dev/null", "--", *command, is_root=True)
+    assert summary_path.read_text().startswith(f"{READ_COUNT} reads")
+    summary_path.unlink()
+
+
+def test_task_cannot_miss_a_file_below_a_fuse_root(site, fuse_container_prefix):
     for name, expected_status in [("missing", 0), ("settings", 1)]:
         script = f'NR == 1 {{ getline label <"/usr/{name}" }} {{ print label $0 }}'
-        job = ["map", *MAP_OPTIONS, "--output=/dev/null", "--", *container, "mawk", script, "{}"]
-        result = site.run_command(*job, is_root=True, check=False)
+        job = ["--output=/dev/null", "--", *fuse_container_prefix, "mawk", script, "{}"]
+        result = site.run_command("map", *MAP_OPTIONS, *job, is_root=True, check=False)
         assert result.returncode == expected_status, result.stderr
     assert "/usr/settings" in result.stderr and "missing on a clone's host" in result.stderr
 

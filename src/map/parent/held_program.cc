@@ -77,17 +77,16 @@ absl::StatusOr<std::string> HeldProgram::ForkProgram(const map_protocol::ForkOrd
 }
 
 absl::Status HeldProgram::CheckOpenedFiles(std::span<const OpenedFile> files) {
-  if (parent_.container_pid != 0 && access(parent_.LocateFile("/").c_str(), X_OK) != 0 &&
-      errno == EACCES) {
+  if (!parent_.host_paths_by_mount_point.empty()) {
     if (!HasWrapper()) {
-      return CheckMissingContainerFiles(parent_.working_directory, mount_namespace_.Get(),
-                                        root_directory_.Get(), files);
+      return CompareWithFuseContainer(parent_, start_time_ns_, mount_namespace_.Get(),
+                                      root_directory_.Get(), files);
     }
     const auto mount_namespace = OpenProcFile(GetParentPid(), "ns/mnt", O_RDONLY);
     const auto root = OpenProcFile(GetParentPid(), "root", O_PATH);
     if (mount_namespace.ok() && root.ok()) {
-      return CheckMissingContainerFiles(parent_.working_directory, mount_namespace->Get(),
-                                        root->Get(), files);
+      return CompareWithFuseContainer(parent_, start_time_ns_, mount_namespace->Get(), root->Get(),
+                                      files);
     }
   }
   const absl::Status status = CompareWithParentFiles(parent_, start_time_ns_, files);

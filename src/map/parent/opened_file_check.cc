@@ -123,13 +123,17 @@ absl::StatusOr<bool> HasFileInUserNamespace(int namespace_fd, int root_fd, const
 
 }  // namespace
 
-absl::Status CheckMissingContainerFiles(const std::filesystem::path& working_directory,
-                                        int mount_namespace_fd, int root_fd,
-                                        std::span<const OpenedFile> files) {
+absl::Status CompareWithFuseContainer(const ProcessDescription& parent, int64_t start_time_ns,
+                                      int mount_namespace_fd, int root_fd,
+                                      std::span<const OpenedFile> files) {
   const UniqueFd user_namespace(ioctl(mount_namespace_fd, NS_GET_USERNS));
   for (const OpenedFile& file : files) {
+    if (std::error_code error; exists(parent.FindHostPath(file.path).value_or(""), error)) {
+      FF_RETURN_IF_ERROR(CompareWithParentFiles(parent, start_time_ns, std::span(&file, 1)));
+      continue;
+    }
     if (file.is_listed || file.is_link_lookup || !IsMissing(file)) continue;
-    const std::string path = working_directory / file.path;
+    const std::string path = parent.working_directory / file.path;
     FF_ASSIGN_OR_RETURN(const bool has_file,
                         HasFileInUserNamespace(user_namespace.Get(), root_fd, path.c_str()));
     if (has_file) return MakeOpenedFileError(file.path, "is missing on a clone's host");

@@ -14,11 +14,11 @@ namespace flockfork {
 absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
                                     std::span<const OpenedFile> files);
 
-// For a container whose root is a FUSE mount that only its own user namespace can search. Fails if
-// the container has one of the `files` that a task has missed.
-absl::Status CheckMissingContainerFiles(const std::filesystem::path& working_directory,
-                                        int mount_namespace_fd, int root_fd,
-                                        std::span<const OpenedFile> files);
+// For a container whose root is a FUSE mount that only its own user namespace can search. Outside
+// its bind mounts, finds only regular files that a task has missed.
+absl::Status CompareWithFuseContainer(const ProcessDescription& parent, int64_t start_time_ns,
+                                      int mount_namespace_fd, int root_fd,
+                                      std::span<const OpenedFile> files);
 
 // Compares a file with the parent's when a task first reports it, and with that report afterwards.
 class OpenedFileCheck {

@@ -12,6 +12,7 @@
 
 #include "base/procfs.h"
 #include "base/text_file.h"
+#include "process/mount_table.h"
 
 namespace flockfork {
 namespace {
@@ -48,10 +49,33 @@ std::string FindEnvScriptName(const ProcessDescription& process) {
              : "";
 }
 
+void ReadHostPaths(ProcessDescription& process) {
+  const pid_t pid = process.container_pid;
+  if (pid == 0 || access(GetProcPath(pid, "root/").c_str(), X_OK) == 0 || errno != EACCES) return;
+  const MountTable container_mounts(ReadProcFile(pid, "mountinfo").value_or(""));
+  const MountTable host_mounts(ReadProcFile(getpid(), "mountinfo").value_or(""));
+  for (const auto& [mount_point, mount] : container_mounts.GetMounts()) {
+    process.host_paths_by_mount_point[mount_point] = host_mounts.FindPath(mount);
+  }
+}
+
 }  // namespace
+
+std::optional<std::filesystem::path> ProcessDescription::FindHostPath(
+    const std::filesystem::path& path) const {
+  const std::string absolute_path = (working_directory / path).lexically_normal();
+  std::optional<std::filesystem::path> result;
+  for (const auto& [mount_point, host_path] : host_paths_by_mount_point) {  // Outer mounts first.
+    if (!(absolute_path + "/").starts_with(mount_point + "/")) continue;
+    result = host_path;
+    if (result.has_value()) *result += absolute_path.substr(mount_point.size());
+  }
+  return result;
+}
 
 std::filesystem::path ProcessDescription::LocateFile(const std::filesystem::path& path) const {
   if (container_pid == 0) return working_directory / path;
+  if (const auto host_path = FindHostPath(path)) return *host_path;
   if (root_fd >= 0) {
     const std::string absolute_path = working_directory / path;
     const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
@@ -78,6 +102,7 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
       .arguments = absl::StrSplit(cmdline_text, '\0')};
   if (!equivalent(directory / "ns/mnt", "/proc/self/ns/mnt", error) && !error)
     process.container_pid = pid;
+  ReadHostPaths(process);
   process.arguments.erase(process.arguments.begin());
   for (std::string& argument : process.arguments) {
     for (size_t index = 0; index < inputs.size(); ++index) {

@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,7 +23,12 @@ struct ProcessDescription {
   std::string
       env_script_name;  // Of a script whose #! line has started the interpreter through env.
   int root_fd = -1;     // If not negative, the container's root, also after the process has ended.
+  // Empty unless the command cannot search the container's root, as under `apptainer --compat`. A
+  // mount that only the container has maps to std::nullopt.
+  std::map<std::string, std::optional<std::string>> host_paths_by_mount_point;
 
+  // Returns the path outside the container that host_paths_by_mount_point gives for `path`.
+  std::optional<std::filesystem::path> FindHostPath(const std::filesystem::path& path) const;
   // Returns the path by which the command reaches the file that the process names `path`.
   std::filesystem::path LocateFile(const std::filesystem::path& path) const;
 };
