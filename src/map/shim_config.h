@@ -63,6 +63,7 @@ struct ShimInput {
   bool is_partial =
       false;  // The file lacks records: it is a substitute, or the first of several lanes.
   std::string canonical_path;
+  int64_t reported_size_bytes = 0;  // What stat(2) gives the program for a substitute.
 };
 
 // Passed from the command to the shim in each process of the program, through the environment.

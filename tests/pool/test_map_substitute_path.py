@@ -1,5 +1,6 @@
 """The empty file that replaces an input's path never passes for the reads or their directory."""
 
+import gzip
 import os
 import shutil
 import sys
@@ -84,6 +85,34 @@ def test_static_shell_can_only_pass_the_path_on(
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
     assert result.returncode == expected_status, result.stderr
     assert ("would read an empty file" if expected_status else "1,200 reads") in result.stderr
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "[ -s $0 ] && echo {size}; cat $0",
+        "stat -c %s $0; cat $0",
+        "ln -s $0 link; stat -Lc %s link; cat $0",
+        "touch empty; [ -s empty ] || echo {size}; cat $0",
+    ],
+)
+def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, installation, script):
+    size_bytes = len(gzip.compress("".join(READS[0]).encode()))
+    command = ["sh", "-c", script.format(size=size_bytes), "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text() == f"{size_bytes}\n" + "".join(READS[0])
+
+
+def test_substitute_of_a_stream_is_not_empty(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["bash", "-c", "[ -s $0 ] && cat $0", "{}"], READS)
+    job.input_names = ["-"]
+    script = 'cat reads1 | "$@"'
+    result = job.run_wrapper(
+        shared_pool, "sh", "-c", script, "sh", FLOCKFORK_PATH, *job.format_arguments()
+    )
+    assert result.returncode == 0, result.stderr
+    assert job.output_path.read_text() == "".join(READS[0])
 
 
 def test_temporary_file_can_have_a_derived_name(shared_pool, tmp_path, installation):

@@ -43,6 +43,15 @@ absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size
   return S_ISREG(status.st_mode) && !is_descriptor ? path : GetSubstitutePath(path, input_index);
 }
 
+// A script can skip an input for which `test -s` is false.
+int64_t SelectReportedSize(const std::string& input_value) {
+  constexpr int64_t kStreamSizeBytes = 1 << 20;
+  const std::string path = SplitLanePaths(input_value).front();
+  struct stat status {};
+  const bool has_size = path != "-" && stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode);
+  return has_size ? status.st_size : kStreamSizeBytes;
+}
+
 absl::StatusOr<ShimInput> DescribeInput(const std::string& path,
                                         const std::vector<std::string>& arguments) {
   struct stat status {};
@@ -122,6 +131,7 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, input_value, path));
     FF_ASSIGN_OR_RETURN(ShimInput input, DescribeInput(path, arguments));
     input.is_substitute = path == GetSubstitutePath(path, command.inputs.size());
+    if (input.is_substitute) input.reported_size_bytes = SelectReportedSize(input_value);
     input.is_partial = path != input_value;
     std::error_code error;
     input.canonical_path = std::filesystem::canonical(path, error);

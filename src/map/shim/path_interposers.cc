@@ -88,19 +88,34 @@ int CallWithPath(int directory_fd, const char* path, int flags, Function functio
   return ReportLookup(result, directory_fd, path, flags);
 }
 
+// Takes the fields of a successful call's result.
+template <typename Size>
+void ReplaceSubstituteSize(int directory_fd, const char* path, mode_t mode, Size& size_bytes) {
+  if (!S_ISREG(mode) || size_bytes != 0 || path == nullptr || *path == '\0') return;
+  CallShim([&](Shim& shim) { size_bytes = shim.GetReportedSize(directory_fd, path); });
+}
+
 }  // namespace
 
 int InterposeStatAt(int directory_fd, const char* path, void* status, int flags) {
-  return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
-    return syscall(SYS_newfstatat, fd, name, status, at_flags);
-  });
+  const int result =
+      CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
+        return syscall(SYS_newfstatat, fd, name, status, at_flags);
+      });
+  auto* const fields = static_cast<struct stat*>(status);
+  if (result == 0) ReplaceSubstituteSize(directory_fd, path, fields->st_mode, fields->st_size);
+  return result;
 }
 
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) {
-  return CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
-    return syscall(SYS_statx, fd, name, at_flags, mask, status);
-  });
+  const int result =
+      CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
+        return syscall(SYS_statx, fd, name, at_flags, mask, status);
+      });
+  auto* const fields = static_cast<struct statx*>(status);
+  if (result == 0) ReplaceSubstituteSize(directory_fd, path, fields->stx_mode, fields->stx_size);
+  return result;
 }
 
 int InterposeAccess(const char* path, int mode) {

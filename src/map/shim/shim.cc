@@ -224,6 +224,12 @@ UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {
   return fd;
 }
 
+int64_t Shim::GetReportedSize(int directory_fd, const char* path) const {
+  if (std::ranges::none_of(config_.inputs, &ShimInput::is_substitute)) return 0;
+  const std::optional<uint32_t> input_index = FindInput(directory_fd, path);
+  return input_index.has_value() ? config_.inputs[*input_index].reported_size_bytes : 0;
+}
+
 void Shim::InterceptCreateSegment() const {
   if (clone_pid_ != 0 || is_forking_) return;
   const PrivateHeapScope private_heap;
