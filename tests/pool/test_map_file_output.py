@@ -4,7 +4,7 @@ import sys
 
 import pytest
 from local_pool import get_guest_path, wait_until
-from map_jobs import MapJob, generate_reads
+from map_jobs import READ_COUNT, MapJob, generate_reads, get_aligner_command
 
 READS = generate_reads()[:1]
 
@@ -73,6 +73,49 @@ def test_private_directory_with_fixed_name_is_not_temporary(shared_pool, tmp_pat
     job.clone_count = 1
     result = job.run_map(shared_pool, "--allow-split-dependence", *options, check=False)
     assert result.returncode == 1 and "its name is not random" in result.stderr
+
+
+def prepend_launcher(job, redirection):
+    job.command[:0] = ["bash", "-c", f'exec {redirection}; "$@"; echo done >&3', "bash"]
+
+
+@pytest.mark.parametrize("redirection", ["3>launcher.txt", "3> >(cat >launcher.txt)"])
+@pytest.mark.parametrize("options", [[], ["--summary-file", "summary.txt"]])
+def test_unused_descriptor_of_a_launcher_is_accepted(
+    shared_pool, tmp_path, index_directory, redirection, options
+):
+    job = MapJob(tmp_path, get_aligner_command("hisat2", index_directory) + options, READS)
+    prepend_launcher(job, redirection)
+    job.run_map(shared_pool)
+    assert sum(line.startswith("read") for line in job.read_output_lines()) >= READ_COUNT
+    wait_until(lambda: (tmp_path / "launcher.txt").read_text() == "done\n")
+    if options:
+        assert (tmp_path / "summary.txt").read_text().startswith(f"{READ_COUNT} reads")
+
+
+@pytest.mark.parametrize("redirection", ["3>lost.txt", "3> >(cat >lost.txt)"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.write(3, b'line'); os._exit(0)",
+        "os.system('echo line >&3')",
+        "os.system('echo line >/dev/fd/3')",
+    ],
+)
+def test_write_to_descriptor_of_a_launcher_fails_job(shared_pool, tmp_path, redirection, statement):
+    job = create_job(tmp_path, statement)
+    prepend_launcher(job, redirection)
+    result = job.run_map(shared_pool, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and "where the clones' output would be lost" in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_file_of_a_launcher_is_collected(shared_pool, tmp_path):
+    job = create_job(tmp_path, "os.write(3, b'line')")
+    prepend_launcher(job, "3>side.txt")
+    job.run_map(shared_pool, "--allow-split-dependence", "--collect-directory=parts")
+    contents = [path.read_text() for path in (tmp_path / "parts").rglob("*side.txt*")]
+    assert contents == ["line"] * job.read_report()["task_count"]
 
 
 def test_child_processes_can_write_temporary_files_devices_and_logs(shared_pool, tmp_path):

@@ -77,6 +77,16 @@ absl::Status DetachOutputFile(int fd) {
   return absl::OkStatus();
 }
 
+void ForgetDetachedDescriptor(int fd) {
+  for (auto& [path, file] : GetFilesByPath()) {
+    for (auto& [flags_and_offset, fds] : file.fds_by_flags_and_offset) std::erase(fds, fd);
+    std::erase_if(file.fds_by_flags_and_offset,
+                  [](const auto& entry) { return entry.second.empty(); });
+  }
+  std::erase_if(GetFilesByPath(),
+                [](const auto& entry) { return entry.second.fds_by_flags_and_offset.empty(); });
+}
+
 std::vector<std::string> ListDetachedFiles() {
   std::vector<std::string> paths;
   for (const auto& [path, file] : GetFilesByPath()) paths.push_back(path);

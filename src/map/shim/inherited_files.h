@@ -14,6 +14,9 @@ namespace flockfork {
 // `fd` read-only, so that another thread's write fails instead of being lost.
 absl::Status DetachOutputFile(int fd);
 
+// Leaves `fd` to the caller. A file without a further descriptor no longer counts as detached.
+void ForgetDetachedDescriptor(int fd);
+
 std::vector<std::string> ListDetachedFiles();
 
 // Called in a task's process, after ff_delegate_file_output.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "base/file_delegation.h"
 #include "base/page.h"
 #include "map/shim/inherited_files.h"
+#include "map/shim/launcher_descriptors.h"
 #include "map/shim/merged_file_guard.h"
 #include "map/worker/task_file_log.h"
 
@@ -68,6 +70,22 @@ std::vector<const char*> MakeNullTerminatedArray(const std::vector<std::string>&
   return pointers;
 }
 
+// Replaces each with an empty file that the worker inspects after the task.
+absl::Status GuardLauncherDescriptors(const ProcessPolicy& policy, channel_protocol::FileMode mode,
+                                      WorkerChannel& channel) {
+  for (const auto& [fd, target, is_pipe] : GetLauncherDescriptors()) {
+    if (!is_pipe && mode == channel_protocol::FileMode::kCollect) continue;
+    ForgetDetachedDescriptor(fd);
+    const UniqueFd file(memfd_create("flockfork-forbidden-output", MFD_CLOEXEC));
+    if (!file.IsValid()) return MakeErrnoError("memfd_create failed for descriptor %d", fd);
+    const absl::Status error =
+        MakeLostOutputError(target, is_pipe ? FormatAdvice(policy) : FormatFileAdvice(policy));
+    FF_RETURN_IF_ERROR(channel.AttachForbiddenOutput(file.Get(), error));
+    FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, file.Get()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status MakeRedirectionError(const ProcessPolicy& policy) {
@@ -95,7 +113,11 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileI
     } else if (IsWritableRegularFile(fd)) {
       const bool is_log =
           IsLogFile(policy, GetDescriptorTarget(fd)) || GetFileId(fd) == GetFileId(STDERR_FILENO);
+      if (!is_log) ClaimLauncherDescriptor(fd);
       FF_RETURN_IF_ERROR(is_log ? ReplaceDescriptor(fd, STDERR_FILENO) : DetachOutputFile(fd));
+    } else if (ClaimLauncherDescriptor(fd)) {
+      FF_ASSIGN_OR_RETURN(const UniqueFd null_fd, OpenNullDevice());
+      FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));
     }
   }
 
@@ -108,7 +130,8 @@ absl::StatusOr<UniqueFd> PrepareOutputForFork(const ProcessPolicy& policy, FileI
 absl::Status GuardFileOutput(const ProcessPolicy& policy, ff_cluster* cluster,
                              WorkerChannel& channel) {
   FF_ASSIGN_OR_RETURN(const channel_protocol::FileMode mode, channel.ReceiveFileMode());
-  const bool collects_files = mode == channel_protocol::FileMode::kCollect;
+  FF_RETURN_IF_ERROR(GuardLauncherDescriptors(policy, mode, channel));
+  const bool collects_files = mode != channel_protocol::FileMode::kForbid;
   const std::string advice = FormatFileAdvice(policy);
   std::vector<std::string> log_patterns = policy.log_file_patterns;
   if (collects_files) {

@@ -15,7 +15,8 @@ namespace flockfork {
 absl::Status MakeRedirectionError(const ProcessPolicy& policy);
 
 // Called at the fork point. Fails unless standard output is still `expected_stdout`. Redirects open
-// log files to standard error, and detaches the other files that are open for writing.
+// log files to standard error, and detaches the other files that are open for writing and the pipes
+// of a launcher.
 //
 // Then flushes standard output and replaces it with a full pipe, so that every byte that any thread
 // writes belongs to either `expected_stdout` or the clones, never both. Returns the read end of

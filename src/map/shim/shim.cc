@@ -25,6 +25,7 @@
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_files.h"
 #include "map/shim/inherited_heap.h"
+#include "map/shim/launcher_descriptors.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/merged_file_guard.h"
 #include "map/shim/output_guard.h"
@@ -72,6 +73,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   });
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (!has_input_argument_ || clone_pid_ != 0) return;
+  RecordLauncherDescriptors();
   // CheckSandbox would refuse a Go program for its flockfork-trace.
   if (IsGoProgram("/proc/self/exe") &&
       FindField(ReadTextFile("/proc/self/status").value_or(""), "TracerPid") != "0") {

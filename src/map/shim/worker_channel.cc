@@ -32,6 +32,12 @@ absl::Status WorkerChannel::AttachFileLog(int log_fd) {
   return SendRequest({.operation = Operation::kAttachFileLog}, {}, log_fd);
 }
 
+absl::Status WorkerChannel::AttachForbiddenOutput(int fd, const absl::Status& error) {
+  const GuestMutexLock lock(&mutex_);
+  return SendRequest({.operation = Operation::kAttachForbiddenOutput}, std::string(error.message()),
+                     fd);
+}
+
 absl::Status WorkerChannel::ReportNoMatch() {
   const GuestMutexLock lock(&mutex_);
   return SendRequest({.operation = Operation::kReportNoMatch});

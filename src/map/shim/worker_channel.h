@@ -22,6 +22,9 @@ class WorkerChannel {
   // Takes the result of CreateTaskFileLog.
   absl::Status AttachFileLog(int log_fd);
 
+  // Makes the job fail with `error` if the file `fd` is not empty after the task.
+  absl::Status AttachForbiddenOutput(int fd, const absl::Status& error);
+
   absl::Status ReportNoMatch();
 
   // Lets the worker quote the last messages of this process if it fails.

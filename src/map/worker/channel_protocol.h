@@ -6,8 +6,8 @@
 
 namespace flockfork::channel_protocol {
 
-// The worker's first byte on the channel.
-enum class FileMode : uint8_t { kForbid, kCollect };
+// The worker's first byte on the channel. kMerge keeps only the files that have a merger.
+enum class FileMode : uint8_t { kForbid, kMerge, kCollect };
 
 enum class Operation : uint32_t {
   // `value` is an input index. The only request with a reply: one byte that carries the read end of
@@ -21,6 +21,8 @@ enum class Operation : uint32_t {
   kAttachFileSocket,
   // Carries the task's log of map/resident/file_log_format.h.
   kAttachFileLog,
+  // Carries a file that must stay empty. The text is the error otherwise.
+  kAttachForbiddenOutput,
   // The program exits with its no_match_exit_status.
   kReportNoMatch,
   // `value` and the text are the fields of a Removal.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -55,7 +56,7 @@ class TaskExecution {
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
   absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request,
-                            FileMode file_mode, bool collects_temporary_files) {
+                            FileMode file_mode) {
     texts_ = std::move(texts);
     encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess(file_mode));
@@ -67,6 +68,7 @@ class TaskExecution {
       FF_RETURN_IF_ERROR(InspectRun());
       inspection_time = Clock::now() + kInspectionInterval;
     }
+    FF_RETURN_IF_ERROR(CheckForbiddenOutputs());
     if (!crash_reason_.empty()) return MakeCrashError();
     FF_ASSIGN_OR_RETURN(std::vector<OpenedFile> opened_files,
                         EvaluateTaskFileLog(file_log_.Get(), start_time_ns_, removals_));
@@ -75,7 +77,7 @@ class TaskExecution {
     size_t remaining_bytes = task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes();
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> files, file_system_.ReadFiles(remaining_bytes));
     std::vector<TaskFile> temporary_files;
-    if (collects_temporary_files) {
+    if (file_mode == FileMode::kCollect) {
       FF_ASSIGN_OR_RETURN(temporary_files, file_system_.ReadTemporaryFiles(remaining_bytes));
     }
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
@@ -163,6 +165,9 @@ class TaskExecution {
       case Operation::kAttachFileLog:
         file_log_ = std::move(attached_fd);
         break;
+      case Operation::kAttachForbiddenOutput:
+        forbidden_outputs_.emplace_back(std::move(attached_fd), std::move(text));
+        break;
       case Operation::kReportNoMatch:
         has_no_match_ = true;
         break;
@@ -240,6 +245,15 @@ class TaskExecution {
     });
   }
 
+  absl::Status CheckForbiddenOutputs() const {
+    for (const auto& [file, error_text] : forbidden_outputs_) {
+      struct stat status {};
+      if (fstat(file.Get(), &status) != 0) return MakeErrnoError("cannot inspect a task's output");
+      if (status.st_size != 0) return absl::FailedPreconditionError(error_text);
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status CheckInputsWereRead() const {
     for (size_t input_index = 0; input_index < texts_.size(); ++input_index) {
       if (CountPasses(input_index) > 0 || texts_[input_index].empty()) continue;
@@ -258,6 +272,7 @@ class TaskExecution {
   std::vector<std::string> texts_;
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
   std::vector<Removal> removals_;
+  std::vector<std::pair<UniqueFd, std::string>> forbidden_outputs_;  // Each with its error.
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
   EncoderProcess encoder_process_;
   TaskFileSystem file_system_;
@@ -279,9 +294,8 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
                                  const std::function<void(uint64_t)>& record_memory) {
   guest::MallocPtr<char> input(static_cast<char*>(task.data));
   std::string_view payload(input.get(), task.size);
-  const FileMode file_mode =
-      TakeCollectionRequest(payload) ? FileMode::kCollect : FileMode::kForbid;
-  const bool collects_temporary_files = TakeCollectionRequest(payload, kTemporaryCollectionRequest);
+  FileMode file_mode = TakeCollectionRequest(payload) ? FileMode::kMerge : FileMode::kForbid;
+  if (TakeCollectionRequest(payload, kTemporaryCollectionRequest)) file_mode = FileMode::kCollect;
   const std::string encoding_request(TakeEncodingRequest(payload));
   const SortStep sort_step = GetSortStep(encoding_request);
   if (sort_step != SortStep::kNone) FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, encoding_request));
@@ -291,7 +305,7 @@ absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));
   input.reset();
   return TaskExecution(cluster, task.id, encoder, record_memory)
-      .CompleteTask(std::move(texts), encoding_request, file_mode, collects_temporary_files);
+      .CompleteTask(std::move(texts), encoding_request, file_mode);
 }
 
 }  // namespace
