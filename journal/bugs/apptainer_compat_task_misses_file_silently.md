@@ -8,6 +8,6 @@ Found by a tester (a model), area `clients`.
 the container, and skipped the comparison of the tasks' files.
 
 **Fix.** For each file that a task has missed, a child process enters that namespace and looks for it. The job fails if the file is there.
-Bind mounts are compared as usual. The image's own directories are not: `task_misses_directory_of_fuse_container`.
+Directories and contents [followed later](task_misses_directory_of_fuse_container.md).
 
 **Test.** `test_task_cannot_miss_a_file_below_a_fuse_root`, seen to fail on the old code.

@@ -134,9 +134,12 @@ def test_apptainer_image_file(site, image_directory, expected_records, tmp_path)
 @pytest.fixture(scope="session")
 def fuse_container_prefix(site, tmp_path_factory):
     root = tmp_path_factory.mktemp("fuse") / "image"
-    create_image_directory(root, Path("/usr/bin/mawk"), Path("/usr/bin/hisat2-align-s"))
+    names = ["mawk", "hisat2-align-s", "perl"]
+    create_image_directory(root, *(Path("/usr/bin", name) for name in names))
     (root / "usr/lib64").symlink_to("lib")
     (root / "usr/settings").write_text("label\n")
+    (root / "usr/models").mkdir()
+    (root / "usr/models/first").touch()
     command = [find_apptainer(), "--silent", "build", f"{root}.sif", root]
     subprocess.run(command, check=True, env=site.pool.environment)
     return format_apptainer(site, f"{root}.sif", "--compat")
@@ -160,6 +163,15 @@ def test_task_cannot_miss_a_file_below_a_fuse_root(site, fuse_container_prefix):
         result = site.run_command("map", *MAP_OPTIONS, *job, is_root=True, check=False)
         assert result.returncode == expected_status, result.stderr
     assert "/usr/settings" in result.stderr and "missing on a clone's host" in result.stderr
+
+
+def test_task_cannot_miss_a_directory_below_a_fuse_root(site, fuse_container_prefix):
+    for path, expected_status in [("/usr/missing", 0), ("/data", 0), ("/usr/models", 1)]:
+        script = f'opendir($directory, "{path}") if $. == 1'
+        job = ["--output=/dev/null", "--", *fuse_container_prefix, "perl", "-pe", script, "{}"]
+        result = site.run_command("map", *MAP_OPTIONS, *job, is_root=True, check=False)
+        assert result.returncode == expected_status, result.stderr
+    assert "/usr/models" in result.stderr and "first is missing" in result.stderr
 
 
 def test_serve_watches_the_files_of_its_container(site, container_prefix, expected_records):

@@ -3,15 +3,17 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/nsfs.h>
-#include <linux/openat2.h>
 #include <sched.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 
+#include "base/text_file.h"
 #include "map/file_checksum.h"
 
 namespace flockfork {
@@ -38,12 +40,16 @@ absl::Status MakeListingError(const std::string& path, const std::string& proble
       path, problem));
 }
 
-absl::Status CompareListing(const OpenedFile& directory, const std::string& parent_path) {
+absl::Status CompareListing(const ProcessDescription& parent, const OpenedFile& directory,
+                            const std::string& parent_path) {
   // For the clock skew and the attribute cache of a network file system.
   constexpr int64_t kSharedDirectoryMarginNs = 60'000'000'000;
   const DirectoryListing& listing = directory.listing;
-  const bool is_shared =
-      ReadFileIdentity(parent_path) == std::pair(listing.inode, listing.birth_time_ns);
+  // No host shares an image, and fuse-overlayfs 1.16 never answers a request for a birth time.
+  const bool is_in_fuse_image =
+      !parent.host_paths_by_mount_point.empty() && !parent.FindHostPath(directory.path).has_value();
+  const bool is_shared = !is_in_fuse_image && ReadFileIdentity(parent_path) ==
+                                                  std::pair(listing.inode, listing.birth_time_ns);
   // The job itself and other programs can create and delete entries after this time.
   const int64_t cutoff_time_ns =
       listing.worker_start_time_ns - (is_shared ? kSharedDirectoryMarginNs : 0);
@@ -104,41 +110,46 @@ bool IsDataDirectory(const ProcessDescription& parent, int64_t start_time_ns,
                              });
 }
 
-// Only a process with one thread can enter a user namespace.
-absl::StatusOr<bool> HasFileInUserNamespace(int namespace_fd, int root_fd, const char* path) {
-  const pid_t pid = fork();
-  if (pid < 0) return MakeErrnoError("cannot look for %s in the container: fork failed", path);
+}  // namespace
+
+absl::Status CompareWithFuseContainer(ProcessDescription parent, int64_t start_time_ns,
+                                      int mount_namespace_fd, int root_fd,
+                                      std::span<const OpenedFile> files) {
+  std::vector<OpenedFile> container_files;
+  for (const OpenedFile& file : files) {
+    // A bind mount's source outlasts the container.
+    if (std::error_code error; exists(parent.FindHostPath(file.path).value_or(""), error)) {
+      FF_RETURN_IF_ERROR(CompareWithParentFiles(parent, start_time_ns, std::span(&file, 1)));
+    } else {
+      container_files.push_back(file);
+    }
+  }
+  if (container_files.empty()) return absl::OkStatus();
+  parent.host_paths_by_mount_point = {{"/", std::nullopt}};
+  parent.root_fd = root_fd;
+  const UniqueFd user_namespace(ioctl(mount_namespace_fd, NS_GET_USERNS));
+  const UniqueFd error_file(memfd_create("flockfork-comparison", MFD_CLOEXEC));
+  if (!error_file.IsValid()) return MakeErrnoError("memfd_create failed");
+  const pid_t pid = fork();  // Only a process with one thread can enter a user namespace.
+  if (pid < 0) return MakeErrnoError("cannot compare the container's files: fork failed");
   if (pid == 0) {
-    setns(namespace_fd, CLONE_NEWUSER);
-    const open_how how{.flags = O_PATH, .resolve = RESOLVE_IN_ROOT};
-    const auto fd = static_cast<int>(syscall(SYS_openat2, root_fd, path, &how, sizeof how));
-    struct stat status {};
-    _exit(fstat(fd, &status) == 0 && S_ISREG(status.st_mode) ? EXIT_SUCCESS : EXIT_FAILURE);
+    setns(user_namespace.Get(), CLONE_NEWUSER);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);  // Its copies of the command's pipes keep the program alive.
+    const absl::Status status = CompareWithParentFiles(parent, start_time_ns, container_files);
+    // The FUSE server ends with the container.
+    if (status.ok() || faccessat(root_fd, ".", X_OK, /*flags=*/0) != 0) _exit(EXIT_SUCCESS);
+    dprintf(error_file.Get(), "%s", std::string(status.message()).c_str());
+    _exit(EXIT_FAILURE);
   }
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) != pid)
     return MakeErrnoError("waitpid failed");
-  return wait_status == 0;
-}
-
-}  // namespace
-
-absl::Status CompareWithFuseContainer(const ProcessDescription& parent, int64_t start_time_ns,
-                                      int mount_namespace_fd, int root_fd,
-                                      std::span<const OpenedFile> files) {
-  const UniqueFd user_namespace(ioctl(mount_namespace_fd, NS_GET_USERNS));
-  for (const OpenedFile& file : files) {
-    if (std::error_code error; exists(parent.FindHostPath(file.path).value_or(""), error)) {
-      FF_RETURN_IF_ERROR(CompareWithParentFiles(parent, start_time_ns, std::span(&file, 1)));
-      continue;
-    }
-    if (file.is_listed || file.is_link_lookup || !IsMissing(file)) continue;
-    const std::string path = parent.working_directory / file.path;
-    FF_ASSIGN_OR_RETURN(const bool has_file,
-                        HasFileInUserNamespace(user_namespace.Get(), root_fd, path.c_str()));
-    if (has_file) return MakeOpenedFileError(file.path, "is missing on a clone's host");
-  }
-  return absl::OkStatus();
+  if (wait_status == 0) return absl::OkStatus();
+  const std::string error_text =
+      ReadTextFile(absl::StrCat("/proc/self/fd/", error_file.Get())).value_or("");
+  return absl::FailedPreconditionError(
+      error_text.empty() ? "the process that compares the container's files was killed"
+                         : error_text);
 }
 
 absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
@@ -146,7 +157,7 @@ absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t st
   for (const OpenedFile& file : files) {
     const std::string path = parent.LocateFile(file.path);
     if (file.is_listed) {
-      FF_RETURN_IF_ERROR(CompareListing(file, path));
+      FF_RETURN_IF_ERROR(CompareListing(parent, file, path));
       continue;
     }
     // A cleanup calls lstat(2) for the temporary files of the parent.

@@ -14,9 +14,8 @@ namespace flockfork {
 absl::Status CompareWithParentFiles(const ProcessDescription& parent, int64_t start_time_ns,
                                     std::span<const OpenedFile> files);
 
-// For a container whose root is a FUSE mount that only its own user namespace can search. Outside
-// its bind mounts, finds only regular files that a task has missed.
-absl::Status CompareWithFuseContainer(const ProcessDescription& parent, int64_t start_time_ns,
+// The same for a container whose root is a FUSE mount that only its own user namespace can search.
+absl::Status CompareWithFuseContainer(ProcessDescription parent, int64_t start_time_ns,
                                       int mount_namespace_fd, int root_fd,
                                       std::span<const OpenedFile> files);
 
