@@ -11,6 +11,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <climits>
 
 #include "process/raw_syscall.h"
 
@@ -18,6 +19,8 @@ namespace flockfork {
 namespace {
 
 constexpr int kExitCheckIntervalMs = 20;
+// The value of capability_request_count from the leader's exit, which later requests keep negative.
+constexpr int kLeaderHasExited = INT_MIN;
 
 LeaderThread leader;
 pthread_t leader_handle;
@@ -57,6 +60,9 @@ void* RunLeaderThread(void* /*argument*/) {
     poll(nullptr, 0, kExitCheckIntervalMs);
     ServeCapabilityRequest();
   }
+  // Other threads can remain if a seccomp filter denies unshare(2).
+  capability_request_count = kLeaderHasExited;
+  InvokeSyscall(SYS_futex, &capability_request_count, FUTEX_WAKE_PRIVATE, 1);
   return nullptr;
 }
 
@@ -102,7 +108,7 @@ void CopyCapabilitiesToLeader() {
   if (clone_pid == 0 || getpid() != clone_pid || gettid() != leader.main_tid) return;
   ++capability_request_count;
   sem_post(&may_exit);
-  while (const int request_count = capability_request_count) {
+  for (int request_count = 0; (request_count = capability_request_count) > 0;) {
     InvokeSyscall(SYS_futex, &capability_request_count, FUTEX_WAIT_PRIVATE, request_count, 0);
   }
 }
