@@ -18,6 +18,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "exiting_threads",
     "image_advice",
     "file_growth",
+    "finished_transfer_in_parent",
     "fork_beside_discard",
     "fork_beside_mremap",
     "fork_handlers",

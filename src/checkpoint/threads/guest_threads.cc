@@ -136,7 +136,14 @@ absl::Status GuestThreads::StopBlockedTransfers() {
     const absl::StatusOr<Tracee> tracee = SeizeThread(guest_.pid, tid);
     if (tracee.ok()) shards_.front().running_threads.push_back(*tracee);
   }
-  return StopShard(shards_.front());
+  FF_RETURN_IF_ERROR(StopShard(shards_.front()));
+  // A thread whose transfer ended before its stop can hold a lock that a fork handler needs.
+  std::erase_if(shards_.front().threads, [this](const StoppedThread& thread) {
+    const Tracee& tracee = thread.GetTracee();
+    return !thread.HasPartialTransfer() && !IsBlockedInTransfer(guest_.pid, tracee.GetTid()) &&
+           tracee.Detach().ok();
+  });
+  return absl::OkStatus();
 }
 
 absl::Status GuestThreads::TraceCallerSyscalls() {

@@ -82,6 +82,7 @@ absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, Tim
 void StoppedThread::ContinuePartialTransfer(pid_t pid, uint64_t query_address) {
   auto registers = PrepareTransferContinuation(pid, tracee_, registers_, query_address);
   if (!registers) return;
+  has_partial_transfer_ = true;
   // The trampoline's first call has no effect, but fails if a signal handler runs before it.
   registers->orig_rax = SYS_getpid;
   registers->rax = kRestartUnlessHandlerRuns;

@@ -17,6 +17,7 @@ class StoppedThread {
   // If the stop has cut a write or a send short, makes the thread transfer the rest before
   // the call returns. `query_address` is Trampolines::query_address in its process `pid`.
   void ContinuePartialTransfer(pid_t pid, uint64_t query_address);
+  bool HasPartialTransfer() const { return has_partial_transfer_; }
 
   const Tracee& GetTracee() const { return tracee_; }
   uint64_t GetSignalMask() const { return signal_mask_; }
@@ -37,6 +38,7 @@ class StoppedThread {
   user_regs_struct registers_{};
   uint64_t signal_mask_ = 0;
   __ptrace_rseq_configuration rseq_{};
+  bool has_partial_transfer_ = false;
 };
 
 }  // namespace flockfork
