@@ -8,6 +8,7 @@ import contextlib
 import errno
 import gc
 import io
+import os
 import socket
 import sys
 import weakref
@@ -81,6 +82,31 @@ def _refuse_write(data: object) -> int:
     raise OSError(errno.EBADF, "a clone cannot write to a compressed file of the parent")
 
 
+def _has_unknown_offset(raw: io.FileIO) -> bool:
+    with _ignore_errors:
+        return io.FileIO.tell(raw) == _UNKNOWN_OFFSET
+    return False
+
+
+def _guard_unknown_offset(raw: Any) -> None:
+    """The kernel fails a read at _UNKNOWN_OFFSET, but reports that offset and seeks from it."""
+    tell, seek = raw.tell, raw.seek
+
+    def get_known_offset() -> Any:
+        if _has_unknown_offset(raw):
+            message = "the parent moved the offset during the capture; seek to an absolute position"
+            raise OSError(errno.EINVAL, message, raw.name)
+        return tell()
+
+    def seek_known_offset(offset: int, whence: int = os.SEEK_SET) -> Any:
+        # BufferedRandom.flush seeks by 0 bytes.
+        if whence == os.SEEK_CUR and (offset != 0 or not raw.writable()):
+            get_known_offset()
+        return seek(offset, whence)
+
+    raw.tell, raw.seek = get_known_offset, seek_known_offset
+
+
 class InheritedFiles:
     """Created in the parent, so that the clones need not fetch every object."""
 
@@ -91,6 +117,7 @@ class InheritedFiles:
         def select_open_files(*types: type) -> list[Any]:
             return [file for file in _select_instances(files, *types) if _get_descriptor(file) >= 0]
 
+        self._raw_files = select_open_files(io.FileIO)
         self._buffers = select_open_files(*_BUFFER_TYPES)
         self._text_files = select_open_files(io.TextIOWrapper)
         self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
@@ -116,6 +143,9 @@ class InheritedFiles:
 
     def replace_buffers(self) -> None:
         """In a clone."""
+        moved_files = [raw for raw in self._raw_files if _has_unknown_offset(raw)]
+        for raw in moved_files:  # A new buffer must get past the guard of an enclosing map().
+            vars(raw).pop("tell", None)
         states = []
         for buffer in self._buffers:
             with _ignore_errors:
@@ -138,6 +168,8 @@ class InheritedFiles:
                     raw.seek(offset)
             with _ignore_errors:
                 _reset_buffer(buffer, raw)
+        for raw in moved_files:
+            _guard_unknown_offset(raw)
         for compressor in self._compressors:
             compressor.write = _refuse_write
             # For a write method that the parent has bound.

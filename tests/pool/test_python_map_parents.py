@@ -569,6 +569,34 @@ def test_offset_that_the_parent_moves_during_the_capture_needs_a_seek(run_script
     """)
 
 
+@pytest.mark.parametrize("mode, buffering", [("rb", 0), ("rb", -1), ("r+b", 0), ("r+b", -1)])
+def test_offset_that_the_parent_moves_is_not_reported(run_script, mode, buffering):
+    run_script(f"""
+        import numpy, pathlib
+        pathlib.Path("input").write_bytes(b"abc" * 99999)
+        file = open("input", {mode!r}, {buffering})
+        def wait_for_moved_offset():
+            while os.lseek(file.fileno(), 0, os.SEEK_CUR) == 0:
+                time.sleep(0.01)
+        def use_unknown_offset(_):
+            for call in (file.tell, lambda: file.seek(-100000, os.SEEK_CUR)):
+                with raises(OSError, match="moved the offset"):
+                    call()
+            with raises(OSError):
+                numpy.fromfile(file, numpy.uint8, 2)
+            return os.fstat(file.fileno()).st_size, os.pread(file.fileno(), 2, 1)
+        def read_after_seek(_):
+            assert (file.seek(2), file.seek(-1, os.SEEK_CUR), file.tell()) == (2, 1, 1)
+            return bytes(numpy.fromfile(file, numpy.uint8, 2))
+        start_thread(threading.Event().wait)
+        os.register_at_fork(
+            after_in_parent=lambda: os.read(file.fileno(), 1), after_in_child=wait_for_moved_offset)
+        assert map_items(use_unknown_offset, [0]) == [(3 * 99999, b"bc")]
+        os.lseek(file.fileno(), 0, os.SEEK_SET)
+        assert map_items(read_after_seek, [0]) == [b"bc"]
+    """)
+
+
 def test_tempfile_works_on_a_host_that_lacks_tmpdir(run_script):
     run_script("""
         import tempfile
