@@ -108,17 +108,15 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
   sigprocmask(SIG_BLOCK, &wake_signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGIO);
 
-  if (cluster_.members.size() > 2) {
-    std::thread([&] {
-      while (!cluster_.GetSelf().FetchRaftStatus(https_)) std::this_thread::sleep_for(100ms);
-      files_.WriteFailedStartCount(0);
-      WaitForCorruption(cluster_);
-      spdlog::error(
-          "this member's database differs from the majority's; its next start replaces it");
-      WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
-      KillProcess(etcd_pidfd.Get());
-    }).detach();
-  }
+  std::thread([&] {
+    while (!cluster_.GetSelf().FetchRaftStatus(https_)) std::this_thread::sleep_for(100ms);
+    files_.WriteFailedStartCount(0);
+    if (cluster_.members.size() <= 2) return;  // The others cannot form a majority.
+    WaitForCorruption(cluster_);
+    spdlog::error("this member's database differs from the majority's; its next start replaces it");
+    WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
+    KillProcess(etcd_pidfd.Get());
+  }).detach();
 
   EtcdLog log(files_.GetMemberDirectory());
   UniqueFd log_directory;

@@ -382,6 +382,18 @@ def test_member_that_the_operator_has_removed_does_not_add_itself(create_pool):
     assert len(pool.run_etcdctl("host0", "member", "list").splitlines()) == 2
 
 
+def test_successful_start_of_one_of_two_members_does_not_count_as_failed(create_pool):
+    pool = create_pool(2, network_only=True)
+    hosts = ["host0", "host1"]
+    start_members(pool, hosts, hosts, is_new_cluster=True)
+    wait_until(lambda: pool.run_etcdctl("host0", "put", "key", "confirmed", check=False))
+    power_off(pool, hosts)
+    start_members(pool, hosts, hosts)
+    assert read_key(pool, "host0") == "confirmed"
+    path = pool.get_data_directory("host0") / "etcd/member/failed-starts"
+    wait_until(lambda: path.read_text() == "0")
+
+
 def start_member_of_0_4_0(pool, store):
     """Runs etcd as `store run` of 0.4.0 does: with no report port, position or address file."""
     address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}[store]
