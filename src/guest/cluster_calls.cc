@@ -337,11 +337,13 @@ int ff_commit_result(ff_cluster* cluster, const void* data, size_t size) {
 
 int ff_commit_result_file(ff_cluster* cluster, int fd) {
   if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+  constexpr size_t kAlignment = 4096;  // Of the bytes, for a descriptor with O_DIRECT.
   struct Chunk {
+    std::byte padding[kAlignment - sizeof(uint64_t)];
     uint64_t size_bytes;
     std::byte bytes[kResultChunkBytes];
   };
-  const MallocPtr<Chunk> chunk = AllocateZeroed<Chunk>();
+  const MallocPtr<Chunk> chunk(static_cast<Chunk*>(std::aligned_alloc(kAlignment, sizeof(Chunk))));
   if (!chunk) return SetLastError(-ENOMEM, "%s: no memory for a buffer", __func__);
 
   guest_protocol::Request request = MakeRequest(cluster->grant, Operation::kCommitResult);
@@ -352,7 +354,7 @@ int ff_commit_result_file(ff_cluster* cluster, int fd) {
   int error = size < 0 ? static_cast<int>(size) : connection.Open(request);
   while (error == 0) {
     chunk->size_bytes = size;
-    error = connection.Send(chunk.get(), sizeof chunk->size_bytes + size);
+    error = connection.Send(&chunk->size_bytes, sizeof chunk->size_bytes + size);
     if (error != 0) break;
     if (size == 0) return connection.ReceiveReply(Deadline());
     size = ReadChunk(fd, chunk->bytes, sizeof chunk->bytes);

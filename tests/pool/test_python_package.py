@@ -72,6 +72,15 @@ def test_messages_barrier_and_results(run_script):
     assert output == "before after\n"
 
 
+def test_result_file_can_have_o_direct(run_script):
+    run_script("""
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                cluster.commit_result_file(open(os.open(sys.executable, os.O_DIRECT), "rb", 0))
+        assert cluster.read_result(1) == open(sys.executable, "rb").read()
+    """)
+
+
 def test_result_file_is_committed_from_its_position_and_only_once(run_script):
     run_script("""
         with fork(1) as cluster:
