@@ -23,10 +23,10 @@ def _write_log(fd: int, data: str | bytes) -> None:
         log.write(data.encode(errors="backslashreplace") if isinstance(data, str) else data)
 
 
-def _writes_to_log(stream: object) -> bool:
+def _find_descriptor(stream: object) -> int | None:
     with contextlib.suppress(OSError, ValueError):
-        return isinstance(stream, io.TextIOWrapper) and stream.fileno() in (1, 2)
-    return False
+        return stream.fileno() if isinstance(stream, io.TextIOWrapper) else None
+    return None
 
 
 def _write_stream(stream: Any, data: str | bytes) -> None:
@@ -61,11 +61,18 @@ def _replace_method(instance: object, name: str, replacement: Callable[..., obje
 
 
 class _ForwardedFile(io.IOBase):
+    replaces_file = False
+
     def __init__(self, fd: int, record_data: Callable[[str | bytes], None]) -> None:
         self._fd = fd
         self._record_data = record_data
 
     def fileno(self) -> int:
+        if self.replaces_file:
+            raise io.UnsupportedOperation(
+                "a clone cannot write to the descriptor of the parent's redirected sys.stdout or "
+                "sys.stderr; capture the output, and print it"
+            )
         return self._fd
 
     def writable(self) -> bool:
@@ -100,7 +107,7 @@ class CloneOutput:
         self._functions: dict[int, Callable[..., object]] = {
             fd: partial(_write_stream, stream)
             for fd, stream in self._streams.items()
-            if stream is not None and not _writes_to_log(stream)
+            if stream is not None and _find_descriptor(stream) not in (1, 2)
         }
         shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
         self._display_publisher = getattr(shell, "display_pub", None)
@@ -151,6 +158,7 @@ class CloneOutput:
             if isinstance(old_stream, io.TextIOWrapper):
                 layers.append((old_buffer, stream.buffer))
         for old_file, new_file in layers:
+            new_file.replaces_file = _find_descriptor(old_stream) is not None
             if isinstance(old_file, (io.StringIO, io.BytesIO)) and not old_file.closed:
                 self._memory_files.append((fd, old_file, old_file.tell()))
             for method_name in ("write", "flush"):

@@ -32,6 +32,7 @@ _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
 _MAX_WRAPPER_DEPTH = 4
 _SQLITE_TXN_WRITE = 2
+_SQLITE_TRANSACTION_ACTIONS = (22, 32)  # SQLITE_TRANSACTION and SQLITE_SAVEPOINT.
 _DESCRIPTOR_OWNER_TYPES = (
     io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, socket.SocketIO
 )
@@ -127,22 +128,44 @@ def find_cpp_buffers() -> dict[int, int]:
     return find_stream_buffers(streams)
 
 
+def _get_sqlite_handle(connection: Any) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
+    sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
+    return sqlite, ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
+
+
 def _has_write_transaction(connection: Any, schema: bytes) -> bool:
     with _ignore_errors:  # The function needs SQLite 3.34.
-        sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
-        handle = ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
+        sqlite, handle = _get_sqlite_handle(connection)
         return bool(sqlite.sqlite3_txn_state(handle, schema) == _SQLITE_TXN_WRITE)
     return bool(connection.in_transaction)
 
 
-def _list_written_databases(connection: Any) -> Iterator[str]:
-    """Yields their paths. Temporary tables and databases in memory belong to the clone."""
+def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
+    """Yields names and paths. Temporary tables and databases in memory belong to the clone."""
     cursor = connection.cursor()
     cursor.row_factory = None
     for _, name, path in cursor.execute("PRAGMA database_list").fetchall():
         schema = os.fsencode(name)
         if path and schema != b"temp" and _has_write_transaction(connection, schema):
-            yield path
+            yield os.fsdecode(name), path
+
+
+def _protect_transaction(connection: Any) -> None:
+    """A commit, rollback or failed write would delete the journal of the parent's transaction."""
+    if not connection.in_transaction:
+        return
+    sqlite, handle = _get_sqlite_handle(connection)
+    sqlite.sqlite3_db_mutex.restype = ctypes.c_void_p
+    mutex = ctypes.c_void_p(sqlite.sqlite3_db_mutex(handle))
+    if sqlite.sqlite3_mutex_try(mutex) != 0:
+        return  # An absent thread holds it.
+    sqlite.sqlite3_mutex_leave(mutex)
+    names = [name.replace('"', '""') for name, _ in _list_written_databases(connection)]
+    for name in names:  # A read would write dirty pages. 0 has no effect within a transaction.
+        connection.execute(f'PRAGMA "{name}".cache_spill={(1 << 31) - 1}')
+    if names:
+        connection.execute("PRAGMA query_only=1")
+        connection.set_authorizer(lambda action, *_: int(action in _SQLITE_TRANSACTION_ACTIONS))
 
 
 class LibraryBuffers:
@@ -157,6 +180,7 @@ class LibraryBuffers:
         for connection in connections:
             with _ignore_errors:  # It is closed.
                 self._change_counts.append((connection, connection.total_changes))
+                _protect_transaction(connection)
         self._stream_states = {}
         for stream, fd in _list_c_streams():
             if _is_log(fd) or not _is_stream_readable(stream):
@@ -178,7 +202,7 @@ class LibraryBuffers:
             with _ignore_errors:
                 # Only an item's change shows that no absent thread has locked the connection.
                 if connection.total_changes != change_count:
-                    path = next(_list_written_databases(connection), "")
+                    _, path = next(_list_written_databases(connection), ("", ""))
             if path:
                 raise create_write_error(path)
         for stream, fd in _list_c_streams() if self._stream_states else ():

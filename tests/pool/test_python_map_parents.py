@@ -17,6 +17,12 @@ map_items = functools.partial(flockfork.map, clone_count=2, queue_timeout=60, ti
 def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 """
+# The item starts the transaction, which needs neither a lock nor a journal file.
+SQLITE_WRITE = (
+    "file.executescript('pragma locking_mode=exclusive; pragma journal_mode=memory');"
+    "pid = os.getpid(); write = lambda: "
+    "file.execute('insert into t values (1)') and os.getpid() == pid and file.commit()"
+)
 
 
 @pytest.fixture(scope="module")
@@ -216,8 +222,7 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
     "file = tarfile.open('out', 'w|gz'); write = lambda: file.addfile(tarfile.TarInfo('x'))",
     "file = zipfile.ZipFile('out', 'w', zipfile.ZIP_DEFLATED).open('member', 'w');"
     "write = functools.partial(file.write, b'x')",
-    "file = sqlite3.connect('out'); file.execute('create table t(n)');"
-    "write = lambda: file.execute('insert into t values (1)').rowcount",
+    "file = sqlite3.connect('out'); file.execute('create table t(n)');" + SQLITE_WRITE,
     "file = type('Writer', (io.BufferedWriter,), {})(io.FileIO('out', 'w'));"
     "write = lambda: file.write(b'x')",
     *(
@@ -227,7 +232,7 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
         for mode in ("w", "wb")
     ),
     "file = sqlite3.connect(''); file.executescript('attach out as a; create table a.t(n)');"
-    "write = lambda: file.execute('insert into t values (1)').rowcount",
+    + SQLITE_WRITE,
     "file = type('Writer', (), dict.fromkeys(['write', 'flush', 'close']))();"
     "file.output, file.data, file.offset = open('out', 'wb'), bytearray(9), 0;"
     "write = lambda: setattr(file, 'offset', file.offset + 1)",
@@ -516,6 +521,32 @@ def test_sqlite_connection_is_readable_in_clones(run_script):
         with raises(sqlite3.OperationalError):
             map_items(database.executescript, ["insert into t values (8)"])
         assert execute_query("select n from t") == [(7,)]
+    """)
+
+
+def test_items_leave_an_open_sqlite_transaction_intact(run_script):
+    run_script("""
+        import sqlite3
+        for script, schema in [("", "main"), ("attach attached as a", "a")]:
+            database = sqlite3.connect("" if script else "database")
+            database.executescript(f"{script}; create table {schema}.t(n)")
+            database.executemany("insert into t values (?)", [("A" * 200,)] * 30_000)
+            execute_query = lambda query: database.execute(query).fetchall()
+            assert map_items(execute_query, ["select count(*) from t"]) == [[(30_000,)]]
+            writes = ["insert into t values (1)", f"create table {schema}.u(n)", "update t set n=1"]
+            for query in (*writes, "commit", "rollback"):
+                with raises(sqlite3.DatabaseError):
+                    map_items(execute_query, [query])
+            database.commit()
+    """)
+
+
+def test_descriptor_of_a_redirected_stdout_raises(run_script):
+    run_script("""
+        import contextlib, subprocess
+        with open("output", "w") as output, contextlib.redirect_stdout(output):
+            with raises(OSError, match="redirected sys.stdout"):
+                map_items(lambda _: subprocess.call(["echo"], stdout=sys.stdout), [0])
     """)
 
 

@@ -1,0 +1,17 @@
+# Items broke the parent's open SQLite transaction
+
+Found by a tester (a model), area `clients`.
+
+**Symptom.** With over 2 MB of pending rows, an item's `SELECT` raised. Its `CREATE TABLE` was lost without an error. Its failed `UPDATE` deleted
+the parent's rollback journal on a shared file system, and the parent's commit raised.
+
+**Cause.** The clone continued the transaction: it spilled dirty pages to a detached descriptor, and rolled back after that error. The check
+for lost writes saw only `total_changes`.
+
+**Fix.** A clone makes each connection with a write transaction read-only, denies transaction statements and stops the spilling. `cache_spill=0` was
+tried first, and has no effect within a transaction.
+
+**Cost.** Items cannot write temporary tables through such a connection, and its own authorizer is replaced in the clone. A write raises
+SQLite's error instead of `OSError`, so two cases of `test_write_into_the_buffer_of_a_library_fails` now let the item start the transaction.
+
+**Test.** `test_items_leave_an_open_sqlite_transaction_intact`, seen to fail on the old code.
