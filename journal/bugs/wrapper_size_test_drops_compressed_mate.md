@@ -8,8 +8,9 @@ the program had not read all records of input 2. If the size only selected an op
 **Cause.** For such an input, `{2}` names an empty file of the installation.
 
 **Fix.** The shim's `stat` and `statx` give that file the size of the first lane. A stream and a resident parent's input have no size yet, and get 1 MiB.
+For a statically linked shell, the tracer writes that size into the call's result.
 
-**Cost.** One more `stat` for each empty file that a program tests, if the job has such an input. A statically linked shell still sees the empty file, and
-a program that derives more than "not empty" from the size of a stream gets an arbitrary value, as before.
+**Cost.** One more `stat` for each empty file that a program tests, if the job has such an input.
+A program that derives more than "not empty" from the size of a stream gets an arbitrary value, as before.
 
 **Tests.** `test_substitute_has_the_size_of_the_input` and `test_substitute_of_a_stream_is_not_empty`, seen to fail on the old code.

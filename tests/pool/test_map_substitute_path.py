@@ -90,15 +90,16 @@ def test_static_shell_can_only_pass_the_path_on(
 @pytest.mark.parametrize(
     "script",
     [
-        "[ -s $0 ] && echo {size}; cat $0",
-        "stat -c %s $0; cat $0",
-        "ln -s $0 link; stat -Lc %s link; cat $0",
-        "touch empty; [ -s empty ] || echo {size}; cat $0",
+        "[ -s $0 ] && echo {size}",
+        "stat -c %s $0",
+        "ln -s $0 link; stat -Lc %s link",
+        "touch empty; [ -s empty ] || echo {size}",
     ],
 )
-def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, installation, script):
+@pytest.mark.parametrize("shell", ["sh", "busybox sh"])
+def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, installation, shell, script):
     size_bytes = len(gzip.compress("".join(READS[0]).encode()))
-    command = ["sh", "-c", script.format(size=size_bytes), "{}"]
+    command = [*shell.split(), "-c", script.format(size=size_bytes) + "; /bin/cat $0", "{}"]
     result = run_with_substitute(shared_pool, tmp_path, installation, command)
     assert result.returncode == 0, result.stderr
     assert (tmp_path / "output").read_text() == f"{size_bytes}\n" + "".join(READS[0])

@@ -10,6 +10,7 @@
 #include <climits>
 #include <csignal>
 #include <filesystem>
+#include <map>
 
 #include "base/procfs.h"
 #include "map/control_protocol.h"
@@ -26,9 +27,20 @@ namespace fs = std::filesystem;
 
 constexpr char kShimSuffix[] = "/libflockfork_map.so";
 
-bool IsPartialInput(const std::string& path) {
+// The size field of a successful stat(2) of a substitute, and the value that it gets.
+struct SizeReplacement {
+  uint64_t address = 0;
+  int64_t size_bytes = 0;
+};
+
+const ShimConfig& GetShimConfig() {
   static const auto* const config = new ShimConfig(ImportShimConfig().value_or(ShimConfig()));
-  return IsSubstituteFile(path) || std::ranges::any_of(config->inputs, [&](const ShimInput& input) {
+  return *config;
+}
+
+bool IsPartialInput(const std::string& path) {
+  return IsSubstituteFile(path) ||
+         std::ranges::any_of(GetShimConfig().inputs, [&](const ShimInput& input) {
            std::error_code error;
            return input.is_partial && !input.is_matched_by_spelling &&
                   fs::equivalent(path, input.absolute_path, error);
@@ -92,6 +104,24 @@ class TracedCall {
       default:
         return absl::OkStatus();
     }
+  }
+
+  std::optional<SizeReplacement> FindSizeReplacement(uint64_t number,
+                                                     const uint64_t* arguments) const {
+    const bool has_directory = number == SYS_newfstatat || number == SYS_statx;
+    if (!has_directory && number != SYS_stat && number != SYS_lstat) return std::nullopt;
+    for (const ShimInput& input : GetShimConfig().inputs) {
+      if (!input.is_substitute) continue;
+      const std::string path = has_directory
+                                   ? ReadPath(static_cast<int>(arguments[0]), arguments[1])
+                                   : ReadPath(AT_FDCWD, arguments[0]);
+      if (std::error_code error; !fs::equivalent(path, input.absolute_path, error)) continue;
+      const uint64_t address =
+          number == SYS_statx ? arguments[4] + offsetof(struct statx, stx_size)
+                              : arguments[has_directory ? 2 : 1] + offsetof(struct stat, st_size);
+      return SizeReplacement{address, input.reported_size_bytes};
+    }
+    return std::nullopt;
   }
 
  private:
@@ -181,9 +211,19 @@ class TracedCall {
 bool InspectSystemCall(pid_t tid, const std::string& socket_path) {
   __ptrace_syscall_info information{};
   ptrace(PTRACE_GET_SYSCALL_INFO, tid, sizeof information, &information);
+  static auto* const replacements_by_tid = new std::map<pid_t, SizeReplacement>;
+  // lstat(2) of a link keeps the link's size.
+  if (const auto entry = replacements_by_tid->extract(tid);
+      !entry.empty() && information.op == PTRACE_SYSCALL_INFO_EXIT && information.exit.rval == 0 &&
+      ptrace(PTRACE_PEEKDATA, tid, entry.mapped().address, nullptr) == 0) {
+    ptrace(PTRACE_POKEDATA, tid, entry.mapped().address, entry.mapped().size_bytes);
+  }
   if (information.op != PTRACE_SYSCALL_INFO_ENTRY || information.arch != AUDIT_ARCH_X86_64)
     return true;
   TracedCall call(tid);
+  if (const auto replacement =
+          call.FindSizeReplacement(information.entry.nr, information.entry.args))
+    replacements_by_tid->emplace(tid, *replacement);
   const absl::Status status = call.LogCall(information.entry.nr, information.entry.args);
   if (status.ok()) return !call.NeedsDetachment();
   ptrace(PTRACE_SETOPTIONS, tid, nullptr, intptr_t{PTRACE_O_EXITKILL});
