@@ -92,7 +92,7 @@ The labels are those of the list of 0.4.0's promises that a model compiled for t
 | Claims end early with a kill of the parent's host, or by a dismissal | `check_end_of_claims` | TASK-5 |
 | A job fails by a fault of its own or its resident parent's host. Once it has forked, a restart of the daemon needs a second such fault or one of etcd, except for `imap` | `_may_fail_job` | QUEUE-1 ("other hosts"), MAP-8, MAP-31, PY-4, EX-11 |
 | A later job starts first while a host of either job has a fault or drain, or etcd completes no write. A fork is admitted late during a fault of its host | `_may_be_overtaken`, `check_queue_timeout` | QUEUE-1: such faults "delay a job"; QUEUE-5, FORK-20 |
-| A fork keeps the state that it had before its queue completed. This one is new, with f332bd4 (`test_tasks_decide_the_state_unless_the_fork_was_final_before`) | `_is_final_before_queue` | FORK-9, which conflicts with OPS-3 there |
+| A fork keeps the state that it had before its queue completed. This one is new, with f332bd4. For a failed fork it needs a fault, a kill or a late close (`test_finished_tasks_decide_the_state_without_a_fault`, `test_tasks_decide_the_state_unless_the_fork_was_final_before`) | `_is_final_before_queue` | FORK-9, which conflicts with OPS-3 there |
 | A replica stays in quarantine after a fault of its clone's host | `resources.py` | RES-10 |
 
 No promise of that list grants the following. They remain for the stated reasons.

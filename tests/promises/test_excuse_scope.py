@@ -166,7 +166,13 @@ def test_final_state_of_a_fork_never_changes():
 
 def test_tasks_decide_the_state_unless_the_fork_was_final_before():
     queues = map(describe_completed_queue, (51, 49))
-    assert_boundary("check_commands", describe_fork(is_ordered=True), *queues)
+    events = [*describe_fork(is_ordered=True), describe_fault("a")]
+    assert_boundary("check_commands", events, *queues)
+
+
+def test_finished_tasks_decide_the_state_without_a_fault():
+    events = describe_fork(is_ordered=True) + describe_completed_queue(51)
+    assert_boundary("check_commands", events, [describe_fault("a")], [])
 
 
 @pytest.mark.parametrize("error_number", [errno.EAGAIN, errno.ETIMEDOUT])

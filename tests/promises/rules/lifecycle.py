@@ -144,6 +144,17 @@ def _is_final_before_queue(fork: Fork) -> bool:
     return bool(receipts) and all(a.end_time < receipts[-1]["call_time"] for a in fork.attempts)
 
 
+def _may_miss_last_task(fork: Fork, close: Event, end_time: float) -> bool:
+    """Whether the fork can have become final before etcd learned that its tasks had finished."""
+    history = fork.history
+    return (
+        all(attempt.end_time < close["time"] + history.slack_seconds for attempt in fork.attempts)
+        or fork.find_event("kill_call") is not None
+        or bool(history.faults.list_faults(fork.call["time"], end_time))
+        or history.faults.is_store_delayed(close["time"], end_time)
+    )
+
+
 def check_commands(fork: Fork) -> Iterator[object]:
     """The fork's state and the exit status of `flockfork wait` follow from its clones or tasks."""
     if not fork.audit or fork.audit["state"] == "running":
@@ -154,7 +165,10 @@ def check_commands(fork: Fork) -> Iterator[object]:
         task_verdict = not fork.find_event("task_output", result=-errno.ECANCELED)
         last_call = (fork.find_events("task_output") or [is_closed])[-1]
         times = (last_call.get("call_time", last_call["time"]), last_call["time"])
-        if _is_final_before_queue(fork) or may_lose_outcome(fork.history, fork.parent_host, *times):
+        is_decided_by_clones = _is_final_before_queue(fork) and (
+            not task_verdict or _may_miss_last_task(fork, is_closed, times[1])
+        )
+        if is_decided_by_clones or may_lose_outcome(fork.history, fork.parent_host, *times):
             verdicts.add(task_verdict)
         elif fork.find_event("task_output", result=0):
             verdicts = {task_verdict}
