@@ -52,6 +52,22 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `followup_map` | An input that changes through a mapping | Reproduced, with status 0, for a page that was dirty before the job. Not fixed: map.md requires a file that does not change |
 | | A read error in a mailbox's overflow file | No defect: `ReadErrorOfTheOverflowFileIsReportedAndSkipsNoMessage` |
 
+## Leads in 0.5.0
+
+| Area | Lead | Outcome |
+|---|---|---|
+| `clients` | `pandas.read_parquet` around `map` hangs at exit | Not Flockfork's: 3 of 40 runs, and 2 of 40 with a bare `os.fork` |
+| | A forkserver pool raises `ChildProcessError` | So it does after `os.fork` |
+| | `O_DIRECT` | Fixed: [commit_of_direct_descriptor_gives_einval](bugs/commit_of_direct_descriptor_gives_einval.md) |
+| | Polars aborts in a clone once the parent has used it. `k2 classify` is refused. A fork under `srun --mpi=pmi2` needs `flockfork run` | Seen, each with an error. Not investigated |
+| | Python's `os.path.exists` and `glob` find nothing on a host without the working directory | Not tried again |
+| | `--un` files of bowtie2 and hisat2 differ for reads without bases; subinterpreters; SIF images of users other than root | Not pursued |
+| `core` | `ff_fork` of a fork that is being removed gave `-ECANCELED` without a reason | Seen once |
+| `rmemory` | An inherited `GzipFile` that another thread reads gives `EINVAL` despite `seek(0)`, or aborts the clone | Seen without a script. 0.4.0 stalled |
+| | `PR_SET_KEEPCAPS`, `setuid`, `capset` and `setgid` abort a clone | Seen without a script, also in 0.4.0 |
+| | `test -d nonexistent/..` succeeds in a missing working directory; `samestat` fails for a file with a moved offset | Seen without a script |
+| `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
+
 ## Entries without a script
 
 | Source | Entry | Outcome |

@@ -44,6 +44,23 @@ Its nine findings led to these changes, which nobody else has reviewed. The test
 | 4 | The outage must last until the attempt's end | `test_clone_is_restarted_after_its_source_has_returned` |
 | 6 | `-ECONNREFUSED` needs an ended daemon, a parent's `-ESTALE` a lost parent, and the cause must precede the call's return | `test_short_pause_neither_refuses_nor_supersedes_the_parent`, `test_fault_that_ends_an_attempt_excuses_none_of_its_earlier_calls` |
 
+### The last review
+
+A tester (a model), area `rcluster`, who wrote neither rules nor fixes, read the excuses. The first was then narrowed; **the others remain.**
+
+| Rule | Accepts | Against |
+|---|---|---|
+| `_is_final_before_queue` | Either state, even without a fault | OPS-3 |
+| `may_lose_outcome` | Any exit of the daemon since the fork's creation | OPS-3 |
+| `may_lack_hosts`, `is_busy`, `_has_restart_timed_out` | Any timeout once enough forks overlap to fill a host. No rule checks starvation | QUEUE-3 |
+| `_may_fail_job` | A killed queued snapshot, and an outage of etcd alone for `imap` | QUEUE-5, PY-4 |
+| `may_fail_parent_call` | An outage of etcd for task calls; a full disk or a killed snapshot for a join, kill or read | TASK-7 |
+| `has_external_cause` | An outage of etcd alone | FORK-20, but not FORK-11 |
+| `check_fork_outcome` | Any lateness under 2% loss or a fault of one etcd member, which also excuses a lost message | FORK-6, OPS-14 |
+| `check_queue_timeout` | A late admission under faults | QUEUE-2 |
+| `_may_be_overtaken` | A fault or drain of any usable host | QUEUE-3 |
+| Timeouts of reads | Faults of any two hosts | RES-3 |
+
 ### The fourth narrowing
 
 This file had called T4 and T5 closed, which they were not. The tests are in `test_excuse_scope.py`, and the rules of 79365b7 accept all 22 histories that they reject.

@@ -38,3 +38,4 @@ resident parent. Such a job has no wrapper to wait for, so it keeps its clones u
 `test_resident_job_keeps_its_clones_until_the_commit`.
 
 The restart was [fixed later](daemon_restart_during_wrapper_is_listed_as_failed.md).
+The script `failed_resident_job_is_listed_as_succeeded` showed the first symptom for a resident parent's job, and was removed once it passed.
