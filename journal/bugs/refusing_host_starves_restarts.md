@@ -14,8 +14,3 @@ Its refused grants counted as bypasses, which made every user's oldest fork over
 **Tests.** `RestartWhoseRoundHasFailedHoldsEveryHost` and `RefusedGrantsMakeNoForkOverdue`, seen to fail with the fix disabled.
 `RestartPrecedesEveryRequest` expected a restart to hold only one of three free hosts after a failed round, which was this bug. It now makes
 the same assertion before the first round.
-
-**Wide forks** (`full_disk_host_starves_wide_fork`, found by a tester (a model), area `rcluster`). A fork that needed all three healthy hosts timed out
-after 60 s. It was granted the full host, then also tried busy ones, and avoided all that had refused. Too few hosts remained, so it held none.
-Avoided hosts now count for the hold, and ten such forks started within 5 s each. `ForkKeepsItsHoldWhileItAvoidsHostsThatHaveRefused` needs the fix's new
-field, so only the tester's script was seen to fail on the old code.

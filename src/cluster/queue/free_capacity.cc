@@ -146,11 +146,6 @@ bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t ela
                                        bool is_overdue) {
   const CloneDemand& demand = request.placement.demand;
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
-  if (candidates.size() < request.min_clone_count && !request.avoided_host_names.empty()) {
-    PlacementRequest placement = request.placement;
-    for (const std::string& name : request.avoided_host_names) placement.excluded_hosts.erase(name);
-    candidates = RankHosts(hosts_, usage_, placement).candidates;
-  }
   if (candidates.size() < request.min_clone_count) return false;
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);

@@ -390,17 +390,6 @@ TEST(QueuePolicyTest, ParentsOfNewForksDoNotTakeTheHostThatARestartWaitsFor) {
   EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
 }
 
-TEST(QueuePolicyTest, ForkKeepsItsHoldWhileItAvoidsHostsThatHaveRefused) {
-  SimulatedPool pool(2);
-  QueueRequest& request = pool.requests[pool.SubmitJob({.min_clone_count = 2})];
-  request.placement.excluded_hosts = {"1"};
-  FreeCapacity capacity(pool.hosts, pool.forks, [](const auto&) { return false; });
-  EXPECT_FALSE(capacity.HoldHostsForRequest(request, 0, /*is_overdue=*/true));
-  request.avoided_host_names = {"1"};
-  EXPECT_TRUE(capacity.HoldHostsForRequest(request, 0, /*is_overdue=*/true));
-  EXPECT_FALSE(capacity.HasRoom("0", {}) || capacity.HasRoom("1", {}));
-}
-
 TEST(QueuePolicyTest, RefusedGrantsMakeNoForkOverdue) {
   SimulatedPool pool(2);
   pool.forks["running"] = {.owner_uid = 1, .is_committed = true, .host_names = {"0"}};

@@ -22,8 +22,6 @@ struct QueueRequest {
   std::vector<std::string> refusing_hosts;
   uint32_t failed_start_count = 0;
   std::string refusal_summary;  // For display.
-  // Among placement.excluded_hosts only for that time. Not stored.
-  std::vector<std::string> avoided_host_names;
 
   // After a grant of fewer than max_clone_count hosts, a request for the rest is expected.
   bool is_elastic = true;

@@ -96,7 +96,7 @@ absl::Status QueueView::PutEntry(const etcd::KeyValue& stored, TimePoint now) {
   entry.is_for_restart = request.max_clone_count == 0;
   for (const std::string& name : request.refusing_hosts) {
     if (!request.placement.excluded_hosts.insert(name).second) continue;
-    request.avoided_host_names.push_back(name);
+    entry.avoided_host_names.push_back(name);
     entry.retry_time = now + GetRetryDelay(request.failed_start_count);
   }
   if (value.has_grant()) {
@@ -139,7 +139,7 @@ QueueView::Input QueueView::PrepareInput(TimePoint now) {
   for (auto& [key, entry] : entries_) {
     if (entry.retry_time <= now) {
       entry.retry_time = TimePoint::max();
-      for (const std::string& name : std::exchange(entry.request.avoided_host_names, {})) {
+      for (const std::string& name : entry.avoided_host_names) {
         entry.request.placement.excluded_hosts.erase(name);
       }
     }
