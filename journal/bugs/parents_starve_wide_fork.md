@@ -23,3 +23,7 @@ compares the snapshot with the memory. `SnapshotsOfSmallForksDoNotTakeTheMemoryO
 **Restarts** (`parents_starve_restart`, from the same tester). New parents kept the only usable host at `max_fork_count`, so a lost clone failed at
 its restart timeout while 192 newer forks completed. The condition now also covers the hosts that a restart holds after a failed round.
 `ParentsOfNewForksDoNotTakeTheHostThatARestartWaitsFor` was seen to fail on the old code.
+
+**Two regressions** (`restart_hold_blocks_nested_fork` and `overdue_hold_fails_nested_forks`, found by a tester (a model), area `rdaemon`). A hold waited for a
+clone, and kept that clone's nested fork queued. Nested forks are now exempt, by a new field of the queue's entries. The last test has that case, which needs
+the field, so only the scripts were seen to fail on the old code.

@@ -318,9 +318,10 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
     spdlog::info("fork_id={} returns to the queue after failed_start_us={}: {}", GetForkId(),
                  ToMicroseconds(Clock::now() - admission_time_), failure.ToString());
   }
+  QueueRequest request = provisioner_->MakeQueueRequest(guest_.uid);
+  request.is_nested = enclosing_attempt_ != nullptr;
   FF_ASSIGN_OR_RETURN(proto::HostGrant grant,
-                      grant_waiter_->WaitForGrant(provisioner_->MakeQueueRequest(guest_.uid),
-                                                  deadline, check_wait));
+                      grant_waiter_->WaitForGrant(std::move(request), deadline, check_wait));
   admission_time_ = Clock::now();
   if (record_.is_elastic()) {
     // A restore that needs longer than timeout_ms would otherwise be repeated forever.

@@ -144,7 +144,9 @@ class Evaluation {
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
     const bool adds_parent =
         is_first_grant && !contender.fork.is_committed && contender.fork.granted_host_names.empty();
-    if (adds_parent && capacity_.WouldParentDisplaceHold(contender.fork)) return false;
+    // A hold may be waiting for the clone that waits for this fork.
+    if (adds_parent && !request.is_nested && capacity_.WouldParentDisplaceHold(contender.fork))
+      return false;
     if (!HasFreeHosts(contender, host_count)) {
       if (is_first_grant && !contender.fork.is_committed &&
           contender.bypass_counts.as_oldest_of_group >= host_count) {

@@ -380,12 +380,15 @@ TEST(QueuePolicyTest, ParentsOfNewForksDoNotTakeTheHostThatARestartWaitsFor) {
   SimulatedPool pool(2);
   pool.hosts[0].set_max_fork_count(1);
   const std::string fork_id = pool.SubmitJob({});
-  const QueueRequest& request = pool.requests[fork_id];
+  QueueRequest& request = pool.requests[fork_id];
   pool.forks["lost"] = {.is_committed = true, .placement = request.placement, .restart_count = 1};
   pool.forks["lost"].placement.excluded_hosts = {"1"};
   const std::vector<WaitingRequest> requests = {{&request}};
   pool.forks[fork_id].parent_host_name = "0";
   EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).empty());
+  request.is_nested = true;
+  EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
+  request.is_nested = false;
   pool.forks[fork_id].parent_host_name = "2";
   EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
 }

@@ -26,6 +26,7 @@ proto::QueueEntry EncodeQueueRequest(const QueueRequest& request) {
   copy_values(request.refusing_hosts, entry.mutable_refusing_hosts());
   entry.set_failed_start_count(request.failed_start_count);
   entry.set_refusal_summary(request.refusal_summary);
+  entry.set_is_nested(request.is_nested);
   return entry;
 }
 
@@ -45,7 +46,8 @@ QueueRequest DecodeQueueRequest(const proto::QueueEntry& entry) {
           .refusing_hosts = {entry.refusing_hosts().begin(), entry.refusing_hosts().end()},
           .failed_start_count = entry.failed_start_count(),
           .refusal_summary = entry.refusal_summary(),
-          .is_elastic = entry.is_elastic()};
+          .is_elastic = entry.is_elastic(),
+          .is_nested = entry.is_nested()};
 }
 
 }  // namespace flockfork

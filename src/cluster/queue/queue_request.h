@@ -25,6 +25,7 @@ struct QueueRequest {
 
   // After a grant of fewer than max_clone_count hosts, a request for the rest is expected.
   bool is_elastic = true;
+  bool is_nested = false;  // The parent is a clone.
 };
 
 proto::QueueEntry EncodeQueueRequest(const QueueRequest& request);
