@@ -15,3 +15,7 @@ tried first, and has no effect within a transaction.
 SQLite's error instead of `OSError`, so two cases of `test_write_into_the_buffer_of_a_library_fails` now let the item start the transaction.
 
 **Test.** `test_items_leave_an_open_sqlite_transaction_intact`, seen to fail on the old code.
+
+**Review** by a tester (a model), area `rmap`. The authorizer that denied transaction statements replaced the program's, so an item read a masked column
+(`python_map_drops_sqlite_authorizer`), and `close` rolled back past it (`python_map_close_deletes_sqlite_journal`). The authorizer is gone again. Instead, the
+clone replaces the `unlink` of SQLite's VFS, and skips the parent's journals. The test has both cases, and was seen to fail with the authorizer.

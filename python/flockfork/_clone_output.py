@@ -23,10 +23,20 @@ def _write_log(fd: int, data: str | bytes) -> None:
         log.write(data.encode(errors="backslashreplace") if isinstance(data, str) else data)
 
 
-def _find_descriptor(stream: object) -> int | None:
-    with contextlib.suppress(OSError, ValueError):
-        return stream.fileno() if isinstance(stream, io.TextIOWrapper) else None
+def _find_descriptor(stream: Any) -> int | None:
+    with contextlib.suppress(Exception):  # The stream can be any object.
+        return fd if isinstance(fd := stream.fileno(), int) and fd >= 0 else None
     return None
+
+
+def _writes_to_log(stream: object) -> bool:
+    return isinstance(stream, io.TextIOWrapper) and _find_descriptor(stream) in (1, 2)
+
+
+def _is_redirected_to_file(stream: object) -> bool:
+    """A notebook's stream names a copy of the kernel's own descriptor."""
+    is_notebook = type(stream).__module__.startswith("ipykernel.")
+    return not is_notebook and _find_descriptor(stream) not in (None, 1, 2)
 
 
 def _write_stream(stream: Any, data: str | bytes) -> None:
@@ -107,7 +117,7 @@ class CloneOutput:
         self._functions: dict[int, Callable[..., object]] = {
             fd: partial(_write_stream, stream)
             for fd, stream in self._streams.items()
-            if stream is not None and _find_descriptor(stream) not in (1, 2)
+            if stream is not None and not _writes_to_log(stream)
         }
         shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
         self._display_publisher = getattr(shell, "display_pub", None)
@@ -158,7 +168,7 @@ class CloneOutput:
             if isinstance(old_stream, io.TextIOWrapper):
                 layers.append((old_buffer, stream.buffer))
         for old_file, new_file in layers:
-            new_file.replaces_file = _find_descriptor(old_stream) is not None
+            new_file.replaces_file = _is_redirected_to_file(old_stream)
             if isinstance(old_file, (io.StringIO, io.BytesIO)) and not old_file.closed:
                 self._memory_files.append((fd, old_file, old_file.tell()))
             for method_name in ("write", "flush"):

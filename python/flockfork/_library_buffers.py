@@ -32,7 +32,11 @@ _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
 _MAX_WRAPPER_DEPTH = 4
 _SQLITE_TXN_WRITE = 2
-_SQLITE_TRANSACTION_ACTIONS = (22, 32)  # SQLITE_TRANSACTION and SQLITE_SAVEPOINT.
+_SQLITE_SET_SYSTEM_CALL_OFFSET = 144  # Of xSetSystemCall in sqlite3_vfs.
+_SystemCallSetter = ctypes.CFUNCTYPE(
+    ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p
+)
+_parent_journal_paths: set[bytes] = set()
 _DESCRIPTOR_OWNER_TYPES = (
     io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, socket.SocketIO
 )
@@ -150,8 +154,15 @@ def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
             yield os.fsdecode(name), path
 
 
+def _unlink_file(path: bytes) -> int:
+    return 0 if path in _parent_journal_paths else int(_C_LIBRARY.unlink(path))
+
+
+_unlink_unless_parent_journal = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(_unlink_file)
+
+
 def _protect_transaction(connection: Any) -> None:
-    """A commit, rollback or failed write would delete the journal of the parent's transaction."""
+    """Any end of the parent's transaction in a clone would delete the parent's journal."""
     if not connection.in_transaction:
         return
     sqlite, handle = _get_sqlite_handle(connection)
@@ -160,12 +171,16 @@ def _protect_transaction(connection: Any) -> None:
     if sqlite.sqlite3_mutex_try(mutex) != 0:
         return  # An absent thread holds it.
     sqlite.sqlite3_mutex_leave(mutex)
-    names = [name.replace('"', '""') for name, _ in _list_written_databases(connection)]
-    for name in names:  # A read would write dirty pages. 0 has no effect within a transaction.
-        connection.execute(f'PRAGMA "{name}".cache_spill={(1 << 31) - 1}')
-    if names:
+    for name, path in list(_list_written_databases(connection)):
+        _parent_journal_paths.update(os.fsencode(path) + suffix for suffix in (b"-journal", b"-wal"))
+        sqlite.sqlite3_vfs_find.restype = ctypes.c_void_p
+        vfs = sqlite.sqlite3_vfs_find(b"unix")
+        setter = ctypes.c_void_p.from_address(vfs + _SQLITE_SET_SYSTEM_CALL_OFFSET)
+        _SystemCallSetter(setter.value or 0)(vfs, b"unlink", _unlink_unless_parent_journal)
+        # A read would write dirty pages. 0 has no effect within a transaction.
+        schema = name.replace('"', '""')
+        connection.execute(f'PRAGMA "{schema}".cache_spill={(1 << 31) - 1}')
         connection.execute("PRAGMA query_only=1")
-        connection.set_authorizer(lambda action, *_: int(action in _SQLITE_TRANSACTION_ACTIONS))
 
 
 class LibraryBuffers:

@@ -526,7 +526,7 @@ def test_sqlite_connection_is_readable_in_clones(run_script):
 
 def test_items_leave_an_open_sqlite_transaction_intact(run_script):
     run_script("""
-        import sqlite3
+        import contextlib, sqlite3
         for script, schema in [("", "main"), ("attach attached as a", "a")]:
             database = sqlite3.connect("" if script else "database")
             database.executescript(f"{script}; create table {schema}.t(n)")
@@ -534,17 +534,23 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
             execute_query = lambda query: database.execute(query).fetchall()
             assert map_items(execute_query, ["select count(*) from t"]) == [[(30_000,)]]
             writes = ["insert into t values (1)", f"create table {schema}.u(n)", "update t set n=1"]
-            for query in (*writes, "commit", "rollback"):
+            for query in (*writes, "commit"):
                 with raises(sqlite3.DatabaseError):
                     map_items(execute_query, [query])
+            for method_name in ("rollback", "close"):
+                with contextlib.suppress(sqlite3.DatabaseError):
+                    map_items(lambda name: getattr(database, name)(), [method_name])
+            database.set_authorizer(lambda action, *_: 2 * (action == sqlite3.SQLITE_READ))
+            assert map_items(execute_query, ["select n from t limit 1"]) == [[(None,)]]
             database.commit()
     """)
 
 
-def test_descriptor_of_a_redirected_stdout_raises(run_script):
-    run_script("""
-        import contextlib, subprocess
-        with open("output", "w") as output, contextlib.redirect_stdout(output):
+@pytest.mark.parametrize("file", ["open('output', 'w')", "tempfile.NamedTemporaryFile('w')"])
+def test_descriptor_of_a_redirected_stdout_raises(run_script, file):
+    run_script(f"""
+        import contextlib, subprocess, tempfile
+        with {file} as output, contextlib.redirect_stdout(output):
             with raises(OSError, match="redirected sys.stdout"):
                 map_items(lambda _: subprocess.call(["echo"], stdout=sys.stdout), [0])
     """)
