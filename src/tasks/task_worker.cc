@@ -243,7 +243,7 @@ bool TaskWorker::HasRefusedOutput() {
 bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
   const absl::MutexLock lock(&mutex_);
   const auto tasks = std::exchange(held_tasks_, {});
-  has_ended_ = true;
+  const bool had_ended = std::exchange(has_ended_, true);
   for (const auto& [task_id, task] : tasks) {
     if (crash_reason.empty()) break;
     SendFailure(
@@ -253,7 +253,8 @@ bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
                         task_id, hello_.max_attempts, hello_.clone_id, crash_reason, hello_.fork_id,
                         hello_.clone_id));
   }
-  EndWork(absl::OkStatus());
+  // The processes of a killed namespace outlive its init process for an instant.
+  EndWork(had_ended ? absl::OkStatus() : MakeGuestError(ESTALE, "this attempt has ended"));
   return !crash_reason.empty() && !tasks.empty();
 }
 

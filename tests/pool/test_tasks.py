@@ -139,6 +139,11 @@ def test_forks_of_a_standalone_queue(create_pool, case):
     assert pool.run_guest("standalone_queue", case).returncode == 0
 
 
+def test_killed_clone_never_sees_the_end_of_the_tasks(shared_pool, tmp_path):
+    shared_pool.run_guest("killed_claims", tmp_path / "marker")
+    assert not (tmp_path / "marker").exists()
+
+
 def test_kill_after_the_last_output_never_shows_a_failure(shared_pool):
     for _ in range(8):
         guest = shared_pool.start_guest("standalone_queue", "kill")
