@@ -63,6 +63,12 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | Python's `os.path.exists` and `glob` find nothing on a host without the working directory | Not tried again |
 | | `--un` files of bowtie2 and hisat2 differ for reads without bases; subinterpreters; SIF images of users other than root | Not pursued |
 | `core` | `ff_fork` of a fork that is being removed gave `-ECANCELED` without a reason | Seen once |
+| | Task crashes rewrite large member records: 32 crashes per second grew etcd's database to 275 MB | Dozens of clones were not tried |
+| | Without prefetch, nested clones stalled for up to 19 s | Seen. None failed |
+| `operator` | A record with a wrong checksum in the only surviving member may stop `forks`, retention and `remove` | Not tried |
+| | A moved member that returns with its old settings advises the removal of its successor | Not tried |
+| | `DiscardData` deletes an earlier discarded copy; `ProbeDisk` ignores write errors; `drain` exits at a failed listing | No broken promise, by reading |
+| | Retention ignores a fork that serves a nested one | Not reproduced in one run |
 | `rmemory` | An inherited `GzipFile` that another thread reads gives `EINVAL` despite `seek(0)`, or aborts the clone | Seen without a script. 0.4.0 stalled |
 | | `PR_SET_KEEPCAPS`, `setuid`, `capset` and `setgid` abort a clone | Seen without a script, also in 0.4.0 |
 | | `test -d nonexistent/..` succeeds in a missing working directory; `samestat` fails for a file with a moved offset | Seen without a script |

@@ -14,3 +14,6 @@ For a statically linked shell, the tracer writes that size into the call's resul
 A program that derives more than "not empty" from the size of a stream gets an arbitrary value, as before.
 
 **Tests.** `test_substitute_has_the_size_of_the_input` and `test_substitute_of_a_stream_is_not_empty`, seen to fail on the old code.
+
+**A regression** (`wrapper_that_calls_file_is_refused`, found by a tester (a model), area `rmap`). `file` opens a file unless its size is 0, so it became the fork
+point, and the job was refused. A profile now gives it the empty file. `test_wrapper_can_ask_file_for_the_type_of_the_input` was seen to fail before.

@@ -308,8 +308,9 @@ def test_job_forks_again_after_the_janitor_has_ended_its_fork(create_pool, tmp_p
     assert job.output_path.read_text() == "".join(READS[0])
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path, is_killed):
+@pytest.mark.parametrize("command", [None, "kill", "remove"])
+def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path, command):
+    is_killed = command is not None
     pool = create_pool(CLONE_COUNT + 1)
     job = MapJob(tmp_path, ["cat", "{}"], (READS[0] * 20,))
     # The unread output keeps the job from noticing the restart before its fork has ended.
@@ -322,8 +323,12 @@ def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path
     fork_id = pool.read_json("forks")[0]["fork_id"]
     pool.inject_fault("host0", "kill-daemon")
     if is_killed:
-        pool.run_command("kill", fork_id)
+        pool.run_command(command, fork_id)
     pool.inject_fault("all", "restart")
+    if command == "remove":
+        _, stderr = process.communicate(timeout=120)
+        assert process.returncode == 1 and not pool.read_json("forks"), stderr
+        return
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
     stdout, stderr = process.communicate(timeout=120)
     assert (process.returncode, "the fork was killed" in stderr) == (is_killed, is_killed), stderr

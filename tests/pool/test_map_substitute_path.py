@@ -105,6 +105,13 @@ def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, installatio
     assert (tmp_path / "output").read_text() == f"{size_bytes}\n" + "".join(READS[0])
 
 
+def test_wrapper_can_ask_file_for_the_type_of_the_input(shared_pool, tmp_path, installation):
+    command = ["sh", "-c", "file -L $0 | grep -q bzip2 || cat $0", "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text() == "".join(READS[0])
+
+
 def test_substitute_of_a_stream_is_not_empty(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["bash", "-c", "[ -s $0 ] && cat $0", "{}"], READS)
     job.input_names = ["-"]

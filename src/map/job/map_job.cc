@@ -288,8 +288,9 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     if (fork_id.empty()) return absl::OkStatus();
     const auto fork = client_.InspectFork(fork_id);
     if (absl::IsUnavailable(fork.status())) return fork.status();
-    if (!fork.ok() || !IsKilledByRequest(fork->record())) return absl::OkStatus();
-    absl::Status error = absl::CancelledError("the fork was killed");
+    const bool is_removed = absl::IsNotFound(fork.status());
+    if (!is_removed && (!fork.ok() || !IsKilledByRequest(fork->record()))) return absl::OkStatus();
+    absl::Status error = is_removed ? fork.status() : absl::CancelledError("the fork was killed");
     state_.RecordError(error);
     return error;
   }
