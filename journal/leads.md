@@ -72,6 +72,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `rmemory` | An inherited `GzipFile` that another thread reads gives `EINVAL` despite `seek(0)`, or aborts the clone | Seen without a script. 0.4.0 stalled |
 | | `PR_SET_KEEPCAPS`, `setuid`, `capset` and `setgid` abort a clone | Seen without a script, also in 0.4.0 |
 | | `test -d nonexistent/..` succeeds in a missing working directory; `samestat` fails for a file with a moved offset | Seen without a script |
+| `rdaemon` | An elastic restart whose only host keeps refusing may block large parents there | Not tried |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

@@ -17,4 +17,5 @@ its first fork is listed as running until `map` exits.
 
 **Test.** `test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart`. All three cases were seen to fail on the old code.
 `test_only_a_requested_kill_ends_a_job_across_a_restart` waited for a final state while it blocked the job's output, which this fix makes impossible:
-that job can still succeed. It now waits for the phase `finished` there, and for the final state after the job.
+that job can still succeed. It now waits for the phase `finished` there, and for the final state after the job. A tester (a model), area `rdaemon`,
+confirmed that, and had the old wait restored for a killed job.

@@ -13,3 +13,4 @@ failed: that accepts an input that fits the sample, and all runs of the split ch
 **Cost.** It is also refused where the wrapper measures nothing: with `--skip-read-lengths`, and in Debian's package.
 
 **Test.** The hisat2 case of `test_split_dependent_aligner_argument_is_refused`, seen to fail on the old code.
+A tester (a model), area `rmap`, found that the abbreviation `--repea` passed, which is a further case, and that the advice gives the wrapper's output.

@@ -17,3 +17,6 @@ host has had a fault.
 **An earlier attempt** (`removal_of_finished_fork_fails_nested_fork_of_earlier_attempt`, from the same area). The refusal sees only current
 attempts, so the removal of a finished fork killed the snapshot that a failed attempt had left. That host has fetched the whole image, so a
 removal now spares snapshots too. `test_nested_clone_outlives_the_removal_of_the_outer_fork` was seen to fail on the old code.
+
+**Open** (`removal_during_image_fetch_fails_nested_fork`, found by a tester (a model), area `rdaemon`). If that fetch takes over 5 s, `remove` cannot tell the host
+from one that is cut off, and succeeds. Recording the clone's end before the fetch was rejected by reading, since the memory servers would then leave.

@@ -14,3 +14,7 @@ the path is absolute. A program that closes that descriptor gets `ENOENT` as bef
 
 **Test.** `test_task_can_return_to_a_missing_working_directory` and three cases of `test_listing_of_a_missing_working_directory_fails_the_job`,
 seen to fail on the old code.
+
+**Other calls** (`open_of_missing_working_directory_is_unchecked`, found by a tester (a model), area `rmap`). `test -r "$PWD"` and `grep -r x "$PWD"` failed
+silently. `access` now uses the substitute too, and each `open` of the absolute path for reading counts as a listing, so each absolute `open` reads the task's
+log. Both tests have such a case, seen to fail before.

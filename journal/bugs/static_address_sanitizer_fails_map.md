@@ -9,3 +9,6 @@ Found by a tester (a model), area `rmemory`. It is a regression from [shim_libra
 **Fix.** The shim calls the next definition of `dlopen`, and so skips the executable's.
 
 **Test.** `test_program_can_contain_its_address_sanitizer`, seen to fail on the old code.
+
+**Open** (`static_leak_check_fails_map`, found by a tester (a model), area `rmap`; in 0.4.0 too). With the default leak check, such a program fails for
+allocations that the shim keeps in each task. Nothing was built. The test above sets `detect_leaks=0`.

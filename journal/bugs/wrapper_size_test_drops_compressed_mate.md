@@ -17,3 +17,6 @@ A program that derives more than "not empty" from the size of a stream gets an a
 
 **A regression** (`wrapper_that_calls_file_is_refused`, found by a tester (a model), area `rmap`). `file` opens a file unless its size is 0, so it became the fork
 point, and the job was refused. A profile now gives it the empty file. `test_wrapper_can_ask_file_for_the_type_of_the_input` was seen to fail before.
+
+The same tester's `node_sees_empty_substitute`: Node.js calls `statx` through `syscall`, which now reports the size too.
+`test_statx_through_syscall_gives_the_size_of_the_input` was seen to fail before.

@@ -122,6 +122,7 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
         "os.system('start=$(/bin/pwd -P); cd /; find $start')",
         "os.system('start=$(/bin/pwd -P); cd /; ls $start')",
         "os.system('cd /; cd - && ls')",
+        "os.system('grep -rs x $(/bin/pwd -P)')",
     ],
 )
 def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd, call):
@@ -141,7 +142,7 @@ def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool,
 
 
 def test_task_can_return_to_a_missing_working_directory(shared_pool, tmp_path):
-    statement = "print(os.popen('cd / && cd - >/dev/null && /bin/pwd -P').read(), end='')"
+    statement = "print(os.popen('cd / && [ -r $OLDPWD ] && cd - >&2 && /bin/pwd -P').read(), end='')"
     job = create_job_in_private_directory(tmp_path, statement)
     run_map_on_private_file_system(shared_pool, job)
     assert job.read_output_lines()[-1] == f"{tmp_path}/private/sample"
@@ -330,6 +331,7 @@ def test_only_a_requested_kill_ends_a_job_across_a_restart(create_pool, tmp_path
         assert process.returncode == 1 and not pool.read_json("forks"), stderr
         return
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished")
+    wait_until(lambda: not is_killed or pool.read_json("inspect", fork_id)["state"] != "running")
     stdout, stderr = process.communicate(timeout=120)
     assert (process.returncode, "the fork was killed" in stderr) == (is_killed, is_killed), stderr
     wait_until(lambda: pool.read_json("inspect", fork_id)["state"] != "running")

@@ -376,6 +376,7 @@ def test_unlisted_aligner_option_passes_check(
     [
         ("bowtie2", "--skip 10", SPLIT_REFUSAL),
         ("hisat2", "--repeat", "with --read-lengths"),
+        ("hisat2", "--repea", "with --read-lengths"),
         ("kraken2", "--report /dev/stdout --output -", "the parts cannot be merged"),
         ("STAR", "--outSAMreadID Number", SPLIT_REFUSAL),
         ("STAR", "--twopassMode Basic", "remove --twopassMode"),

@@ -105,6 +105,18 @@ def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, installatio
     assert (tmp_path / "output").read_text() == f"{size_bytes}\n" + "".join(READS[0])
 
 
+def test_statx_through_syscall_gives_the_size_of_the_input(shared_pool, tmp_path, installation):
+    script = """import ctypes, sys
+libc, result = ctypes.CDLL(None), (ctypes.c_uint64 * 32)()
+SYS_statx, AT_FDCWD, STATX_SIZE = 332, -100, 0x200
+libc.syscall(SYS_statx, AT_FDCWD, sys.argv[1].encode(), 0, STATX_SIZE, result)
+sys.exit(result[5] == 0)"""
+    command = ["sh", "-c", '/usr/bin/python3 -c "$1" $0 && cat $0', "{}", script]
+    result = run_with_substitute(shared_pool, tmp_path, installation, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text() == "".join(READS[0])
+
+
 def test_wrapper_can_ask_file_for_the_type_of_the_input(shared_pool, tmp_path, installation):
     command = ["sh", "-c", "file -L $0 | grep -q bzip2 || cat $0", "{}"]
     result = run_with_substitute(shared_pool, tmp_path, installation, command)

@@ -543,6 +543,7 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
             database.set_authorizer(lambda action, *_: 2 * (action == sqlite3.SQLITE_READ))
             assert map_items(execute_query, ["select n from t limit 1"]) == [[(None,)]]
             database.commit()
+            assert execute_query("select count(*) from t") == [(30_000,)]
     """)
 
 

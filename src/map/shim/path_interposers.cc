@@ -16,6 +16,7 @@
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/python_caller.h"
 #include "map/shim/shim.h"
+#include "map/shim/substitute_size.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -67,6 +68,17 @@ std::optional<UniqueFd> OpenPathIfCollecting(int directory_fd, const char* path,
   return fd.IsValid() ? std::optional(std::move(fd)) : std::nullopt;
 }
 
+// Repeats a call that has failed for the path of a working directory that the task's host lacks.
+template <typename Function>
+int64_t RetryWithSubstitute(int64_t result, const char* path, Function function) {
+  if (result == 0 || errno != ENOENT) return result;
+  CallShim([&](Shim& /*shim*/) {
+    if (const auto substitute = FindWorkingDirectorySubstitute(path))
+      result = function(substitute->c_str());
+  });
+  return result;
+}
+
 // For the calls whose first arguments are a directory and a path.
 template <typename Function>
 int CallWithPath(int directory_fd, const char* path, int flags, Function function) {
@@ -81,18 +93,11 @@ int CallWithPath(int directory_fd, const char* path, int flags, Function functio
     CallShim([&](Shim& shim) {
       const UniqueFd stub = shim.CreateInputStub(directory_fd, path);
       if (stub.IsValid()) result = function(stub.Get(), "", flags | AT_EMPTY_PATH);
-      if (const auto substitute = FindWorkingDirectorySubstitute(path))
-        result = function(AT_FDCWD, substitute->c_str(), flags);
     });
   }
+  result = RetryWithSubstitute(result, path,
+                               [&](const char* name) { return function(AT_FDCWD, name, flags); });
   return ReportLookup(result, directory_fd, path, flags);
-}
-
-// Takes the fields of a successful call's result.
-template <typename Size>
-void ReplaceSubstituteSize(int directory_fd, const char* path, mode_t mode, Size& size_bytes) {
-  if (!S_ISREG(mode) || size_bytes != 0 || path == nullptr || *path == '\0') return;
-  CallShim([&](Shim& shim) { size_bytes = shim.GetReportedSize(directory_fd, path); });
 }
 
 }  // namespace
@@ -119,15 +124,22 @@ int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigne
 }
 
 int InterposeAccess(const char* path, int mode) {
-  return ReportLookup(CallWithRestart([=] { return syscall(SYS_access, path, mode); }), AT_FDCWD,
-                      path, /*flags=*/0);
+  const auto check_access = [=](const char* name) {
+    return CallWithRestart([=] { return syscall(SYS_access, name, mode); });
+  };
+  return ReportLookup(RetryWithSubstitute(check_access(path), path, check_access), AT_FDCWD, path,
+                      /*flags=*/0);
 }
 
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
   const auto next_faccessat = GetNextDefinition<InterposeAccessAt>("faccessat");
-  return ReportLookup(
-      CallWithRestart([=] { return next_faccessat(directory_fd, path, mode, flags); }),
-      directory_fd, path, flags);
+  const auto check_access = [=](int fd, const char* name) {
+    return CallWithRestart([=] { return next_faccessat(fd, name, mode, flags); });
+  };
+  const int64_t result =
+      RetryWithSubstitute(check_access(directory_fd, path), path,
+                          [&](const char* name) { return check_access(AT_FDCWD, name); });
+  return ReportLookup(result, directory_fd, path, flags);
 }
 
 // glibc's own would call a stat that cannot be interposed.
@@ -162,12 +174,8 @@ int InterposeChangeDirectory(const char* path) {
   const std::optional<UniqueFd> fd = OpenPathIfCollecting(AT_FDCWD, path, 0);
   if (fd.has_value() && fd->IsValid()) return fchdir(fd->Get());
   int64_t result = fd.has_value() ? -1 : syscall(SYS_chdir, path);
-  if (result != 0 && errno == ENOENT) {
-    CallShim([&](Shim& /*shim*/) {
-      if (const auto substitute = FindWorkingDirectorySubstitute(path))
-        result = syscall(SYS_chdir, substitute->c_str());
-    });
-  }
+  result =
+      RetryWithSubstitute(result, path, [](const char* name) { return syscall(SYS_chdir, name); });
   return ReportLookup(result, AT_FDCWD, path, /*flags=*/0);
 }
 

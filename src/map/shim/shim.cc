@@ -127,9 +127,9 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
         faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 &&
         (IsCalledByPythonTraceback() || IsImportedPythonFile(path)))
       return std::nullopt;
-    // find(1) opens a directory before fdopendir(3), and skips it after an error.
-    if (IsInTask() && (flags & (O_DIRECTORY | O_PATH | O_ACCMODE)) == O_DIRECTORY &&
-        (directory_fd == AT_FDCWD || *path == '/') &&
+    // find(1) and grep(1) open a directory before fdopendir(3), and skip it after an error.
+    if (IsInTask() && (flags & (O_PATH | O_ACCMODE)) == O_RDONLY &&
+        (*path == '/' || (directory_fd == AT_FDCWD && (flags & O_DIRECTORY) != 0)) &&
         IsMissingWorkingDirectory(absl::StartsWith(path, "..") ? "." : path)) {
       ExitIfFailed(LogFileAccess(FileAccess::kListing, AT_FDCWD, path));
     }

@@ -10,6 +10,7 @@
 #include "map/shim/failed_lookup.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
+#include "map/shim/substitute_size.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -85,8 +86,14 @@ Word InterposeSyscall(Word number, Word first, Word second, Word third, Word fou
     case SYS_faccessat2:
     case SYS_newfstatat:
       return ReportLookupAt(CallWithRestart(call), first, second, fourth);
-    case SYS_statx:
-      return ReportLookupAt(call(), first, second, third);
+    case SYS_statx: {
+      const Word result = ReportLookupAt(call(), first, second, third);
+      if (auto* const fields = reinterpret_cast<struct statx*>(fifth); result == 0) {
+        ReplaceSubstituteSize(static_cast<int>(first), ConvertToPath(second), fields->stx_mode,
+                              fields->stx_size);
+      }
+      return result;
+    }
     case SYS_chmod:
     case SYS_fchmodat:
     case SYS_getdents:
