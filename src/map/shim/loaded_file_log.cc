@@ -107,12 +107,14 @@ struct TaskWorkingDirectory {
   }
 };
 
-std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory() {
+// With `is_only_if_missing`, allocates nothing on a host that has the directory.
+std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory(bool is_only_if_missing = false) {
   const UniqueFd fd(
       TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
   FileLogEntry entry;
   if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
-      entry.access != FileAccess::kWorkingDirectory) {
+      entry.access != FileAccess::kWorkingDirectory ||
+      (is_only_if_missing && entry.version.inode == 0)) {
     return std::nullopt;
   }
   std::string path(entry.path_length, '\0');
@@ -164,7 +166,8 @@ std::optional<std::string> FindWorkingDirectorySubstitute(const char* path) {
   if (*path == '\0' || !GetTaskLog().is_in_task) return std::nullopt;
   const bool is_in_deleted_directory = IsInDeletedDirectory();
   if (!is_in_deleted_directory && *path != '/') return std::nullopt;
-  const std::optional<TaskWorkingDirectory> directory = ReadTaskWorkingDirectory();
+  const std::optional<TaskWorkingDirectory> directory =
+      ReadTaskWorkingDirectory(/*is_only_if_missing=*/!is_in_deleted_directory);
   if (!directory.has_value() || !directory->IsNamedBy(path)) return std::nullopt;
   if (is_in_deleted_directory && directory->id == ReadDirectoryId(".")) return ".";
   if (*path != '/' || directory->substitute_fd == 0) return std::nullopt;
