@@ -172,7 +172,7 @@ def _protect_transaction(connection: Any) -> None:
         return  # An absent thread holds it.
     sqlite.sqlite3_mutex_leave(mutex)
     for name, path in list(_list_written_databases(connection)):
-        _parent_journal_paths.update(os.fsencode(path) + suffix for suffix in (b"-journal", b"-wal"))
+        _parent_journal_paths.update(map(os.fsencode, (f"{path}-journal", f"{path}-wal")))
         sqlite.sqlite3_vfs_find.restype = ctypes.c_void_p
         vfs = sqlite.sqlite3_vfs_find(b"unix")
         setter = ctypes.c_void_p.from_address(vfs + _SQLITE_SET_SYSTEM_CALL_OFFSET)

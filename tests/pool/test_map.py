@@ -142,7 +142,7 @@ def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool,
 
 
 def test_task_can_return_to_a_missing_working_directory(shared_pool, tmp_path):
-    statement = "print(os.popen('cd / && [ -r $OLDPWD ] && cd - >&2 && /bin/pwd -P').read(), end='')"
+    statement = "print(os.popen('cd / && [ -r $OLDPWD ] && cd - >&2 && /bin/pwd').read(), end='')"
     job = create_job_in_private_directory(tmp_path, statement)
     run_map_on_private_file_system(shared_pool, job)
     assert job.read_output_lines()[-1] == f"{tmp_path}/private/sample"

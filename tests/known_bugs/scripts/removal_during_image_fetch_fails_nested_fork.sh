@@ -34,7 +34,7 @@ cc guest.c -I"$PREFIX/include" -L"$PREFIX/lib" -Wl,-rpath,"$PREFIX/lib" -lflockf
 flockfork run -- ./guest >outer_id &
 timeout 60 sh -c 'until [ -s nested_id ]; do sleep 0.1; done' || exit 2
 command=remove
-[ -z "$CONTROL" ] || command=kill
+[ -z "$CONTROL" ] || command='kill'
 flockfork $command "$(cat outer_id)"
 echo "$command: status $?"
 touch finish
