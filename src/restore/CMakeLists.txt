@@ -24,6 +24,7 @@ add_dependencies(ff_restore clone_init)
 
 flockfork_add_test(restore
   SOURCES clone_process_test.cc descriptor_validation_test.cc mount_restore_test.cc
+    served_file_system_test.cc
   LIBRARIES ff_restore)
 flockfork_add_fuzzer(descriptor_validation
   SOURCES descriptor_validation_fuzzer.cc LIBRARIES ff_restore)

@@ -204,6 +204,8 @@ class ServedFileSystem::Server {
   static void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                          fuse_file_info* /*file*/) {
     Server& server = GetServer(request);
+    // The clone is dead by then, and each further request would wait for the source timeout.
+    if (server.has_read_failed_) return static_cast<void>(fuse_reply_err(request, EIO));
     const proto::FileContents& contents = server.files_.at(inode).contents();
     const uint64_t start = std::min<uint64_t>(offset, contents.size_bytes());
     const uint64_t end = std::min(start + size, contents.size_bytes());
@@ -218,6 +220,7 @@ class ServedFileSystem::Server {
       fuse_reply_buf(request, reinterpret_cast<char*>(pages.data()) + start % kPageSize,
                      end - start);
     } else {
+      server.has_read_failed_ = true;
       fuse_reply_err(request, EIO);
     }
   }
@@ -227,6 +230,7 @@ class ServedFileSystem::Server {
   std::shared_ptr<PageSource> pages_;
   std::function<void(const absl::Status&)> on_read_failure_;
   fuse_session* session_ = nullptr;
+  bool has_read_failed_ = false;  // Used only by thread_.
   Executor executor_;
   UniqueFd stop_event_{eventfd(0, EFD_CLOEXEC)};
   std::thread thread_;

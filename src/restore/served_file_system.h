@@ -14,7 +14,8 @@ namespace flockfork {
 // host lacks. They keep their size, and can be read at any offset and mapped.
 class ServedFileSystem {
  public:
-  // `on_read_failure` runs, on another thread, before the clone could see the error.
+  // `on_read_failure` runs, on another thread, before the clone could see the error. All later
+  // reads of uncached pages fail too.
   static absl::StatusOr<std::unique_ptr<ServedFileSystem>> Mount(
       const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
       std::function<void(const absl::Status&)> on_read_failure);
