@@ -25,5 +25,5 @@ thread's registers are still direct, so by reading they can hang if exactly thos
 **Test.** `test_nested_fork_that_lacks_pages_leaves_nothing_behind`, which was seen to fail on the old code.
 
 **Served files.** The same leak failed one more `repeat-partial` episode under ThreadSanitizer, and 1 of about 40 repetitions. There the abandoned capture was in
-`pread` of a served file. Its source was lost, and each request of the kernel's readahead waited for its own source timeout. After the first failure, which kills the clone, the file
+`pread` of a served file. Its source was lost, and each further request waits for its own source timeout; the requests were not counted. After the first failure, which kills the clone, the file
 system now fails reads at once. `WaitsOnlyOnceForALostSource` was seen to fail on the old code. The history of the first episode was not kept.
