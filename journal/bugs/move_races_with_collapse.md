@@ -9,4 +9,5 @@ rather than risk a wrong page; see [host-images](../host-images.md).
 
 **Fix.** None was built. It needs all threads stopped for each block, or a proof that the moved block was complete and had no discarded page.
 
-**Test.** After exactly that error, the case repeats the seed once, requires the right result, and ends as an expected failure. This is looser than before.
+**Test.** After exactly that error, the case repeats the seed once, requires the right result, and ends as an expected failure. A second race fails it.
+This is looser than before, as a tester (a model), area `rlast`, confirmed.

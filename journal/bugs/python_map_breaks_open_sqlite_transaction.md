@@ -19,3 +19,7 @@ SQLite's error instead of `OSError`, so two cases of `test_write_into_the_buffer
 **Review** by a tester (a model), area `rmap`. The authorizer that denied transaction statements replaced the program's, so an item read a masked column
 (`python_map_drops_sqlite_authorizer`), and `close` rolled back past it (`python_map_close_deletes_sqlite_journal`). The authorizer is gone again. Instead, the
 clone replaces the `unlink` of SQLite's VFS, and skips the parent's journals. The test has both cases, and was seen to fail with the authorizer.
+
+That callback needed the GIL under the connection's mutex, and deadlocked threads that shared any connection (`sqlite_unlink_callback_deadlocks_threads`, area `rlast`).
+It is gone too: the clone now changes the last byte of the journals' paths in its own memory. `test_threads_can_commit_beside_an_open_sqlite_transaction` was seen to fail before.
+After an item has swallowed a failed commit, later items of that clone read the rolled-back data, as they would in the parent.

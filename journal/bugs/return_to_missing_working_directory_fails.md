@@ -18,3 +18,6 @@ seen to fail on the old code.
 **Other calls** (`open_of_missing_working_directory_is_unchecked`, found by a tester (a model), area `rmap`). `test -r "$PWD"` and `grep -r x "$PWD"` failed
 silently. `access` now uses the substitute too, and each `open` of the absolute path for reading counts as a listing, so each absolute `open` reads the task's
 log. Both tests have such a case, seen to fail before.
+
+That comparison called the program's `malloc` for each such `open`, so one in a signal handler hung (`open_in_signal_handler_hangs_task`, area `rlast`). It now first
+compares the path's start on the stack. `test_open_allocates_nothing_in_a_missing_working_directory` was seen to fail before.

@@ -32,11 +32,6 @@ _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
 _MAX_WRAPPER_DEPTH = 4
 _SQLITE_TXN_WRITE = 2
-_SQLITE_SET_SYSTEM_CALL_OFFSET = 144  # Of xSetSystemCall in sqlite3_vfs.
-_SystemCallSetter = ctypes.CFUNCTYPE(
-    ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p
-)
-_parent_journal_paths: set[bytes] = set()
 _DESCRIPTOR_OWNER_TYPES = (
     io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, socket.SocketIO
 )
@@ -154,13 +149,6 @@ def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
             yield os.fsdecode(name), path
 
 
-def _unlink_file(path: bytes) -> int:
-    return 0 if path in _parent_journal_paths else int(_C_LIBRARY.unlink(path))
-
-
-_unlink_unless_parent_journal = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(_unlink_file)
-
-
 def _protect_transaction(connection: Any) -> None:
     """Any end of the parent's transaction in a clone would delete the parent's journal."""
     if not connection.in_transaction:
@@ -171,16 +159,18 @@ def _protect_transaction(connection: Any) -> None:
     if sqlite.sqlite3_mutex_try(mutex) != 0:
         return  # An absent thread holds it.
     sqlite.sqlite3_mutex_leave(mutex)
-    for name, path in list(_list_written_databases(connection)):
-        _parent_journal_paths.update(map(os.fsencode, (f"{path}-journal", f"{path}-wal")))
-        sqlite.sqlite3_vfs_find.restype = ctypes.c_void_p
-        vfs = sqlite.sqlite3_vfs_find(b"unix")
-        setter = ctypes.c_void_p.from_address(vfs + _SQLITE_SET_SYSTEM_CALL_OFFSET)
-        _SystemCallSetter(setter.value or 0)(vfs, b"unlink", _unlink_unless_parent_journal)
+    for name, _ in list(_list_written_databases(connection)):
         # A read would write dirty pages. 0 has no effect within a transaction.
         schema = name.replace('"', '""')
         connection.execute(f'PRAGMA "{schema}".cache_spill={(1 << 31) - 1}')
         connection.execute("PRAGMA query_only=1")
+        sqlite.sqlite3_db_filename.restype = ctypes.c_void_p
+        filename = ctypes.c_void_p(sqlite.sqlite3_db_filename(handle, os.fsencode(name)))
+        for get_path in (sqlite.sqlite3_filename_journal, sqlite.sqlite3_filename_wal):
+            get_path.restype = ctypes.c_void_p
+            if address := get_path(filename):
+                # The pager's own string. With a final slash, it names no file.
+                ctypes.memset(address + len(ctypes.string_at(address)) - 1, ord("/"), 1)
 
 
 class LibraryBuffers:

@@ -148,6 +148,28 @@ def test_task_can_return_to_a_missing_working_directory(shared_pool, tmp_path):
     assert job.read_output_lines()[-1] == f"{tmp_path}/private/sample"
 
 
+def test_open_allocates_nothing_in_a_missing_working_directory(shared_pool, tmp_path):
+    """A signal handler can call it."""
+    source = """#include <fcntl.h>
+#include <stddef.h>
+#include <unistd.h>
+void* __libc_malloc(size_t size);
+static volatile int allocation_count;
+void* malloc(size_t size) { return ++allocation_count, __libc_malloc(size); }
+int main(int argument_count, char** arguments) {
+  const int fd = open(arguments[1], O_RDONLY);
+  for (char byte; read(fd, &byte, 1) == 1;) write(1, &byte, 1);
+  const int earlier_count = allocation_count;
+  return open("/dev/null", O_RDONLY) < 0 || allocation_count != earlier_count;
+}"""
+    program_path = tmp_path / "program"
+    subprocess.run(["cc", "-x", "c", "-", "-o", program_path], input=source, text=True, check=True)
+    (tmp_path / "job").mkdir()
+    job = MapJob(tmp_path / "job" / "sample", [str(program_path), "{}"], (MATES[0][:1],))
+    run_map_on_private_file_system(shared_pool, job)
+    assert job.output_path.read_text() == MATES[0][0]
+
+
 def test_task_can_delete_its_temporary_working_directory(shared_pool, tmp_path):
     """pwd then lists "..", which is not that of the fork point."""
     statement = "assert os.system('cd $(mktemp -d); rmdir $PWD && ! /bin/pwd -P') == 0"

@@ -547,6 +547,28 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
     """)
 
 
+def test_threads_can_commit_beside_an_open_sqlite_transaction(run_script):
+    run_script("""
+        import concurrent.futures, signal, sqlite3, tempfile
+        database = sqlite3.connect("database")
+        database.execute("create table t(n)")
+        database.execute("insert into t values (1)")
+        def insert_rows(_):
+            signal.alarm(30)  # Ends a deadlock.
+            path = tempfile.mkdtemp(dir=".") + "/cache"
+            cache = sqlite3.connect(path, check_same_thread=False, isolation_level=None)
+            cache.executescript("pragma synchronous=off; create table t(n)")
+            def run_thread(index):
+                for value in range(100):
+                    cache.execute(f"insert into t values (?) -- {index}", (value,))
+            with concurrent.futures.ThreadPoolExecutor(3) as executor:
+                list(executor.map(run_thread, range(3)))
+            signal.alarm(0)
+            return cache.execute("select count(*) from t").fetchone()[0]
+        assert map_items(insert_rows, [0], max_attempts=1) == [300]
+    """)
+
+
 @pytest.mark.parametrize("file", ["open('output', 'w')", "tempfile.NamedTemporaryFile('w')"])
 def test_descriptor_of_a_redirected_stdout_raises(run_script, file):
     run_script(f"""

@@ -46,5 +46,6 @@ def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind, 
             # docs/paging.md permits this beside an idle thread only after MREMAP_DONTUNMAP.
             result = run_program(seed, 1, "idle-thread", "no-dontunmap")
         assert result.returncode == 0, f"seed {seed}: {result.stderr}"
+    assert len(raced_seeds) <= 1 + SEED_COUNT // 100
     if raced_seeds:
         pytest.xfail(f"a move raced with a collapse for the seeds {raced_seeds}")

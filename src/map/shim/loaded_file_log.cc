@@ -107,14 +107,23 @@ struct TaskWorkingDirectory {
   }
 };
 
-// With `is_only_if_missing`, allocates nothing on a host that has the directory.
-std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory(bool is_only_if_missing = false) {
+// With `absolute_path`, allocates only if the host lacks the directory and that path may name it.
+std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory(const char* absolute_path = nullptr) {
   const UniqueFd fd(
       TEMP_FAILURE_RETRY(open(GetTaskLog().path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
-  FileLogEntry entry;
-  if (pread(fd.Get(), &entry, sizeof entry, 0) != sizeof entry ||
-      entry.access != FileAccess::kWorkingDirectory ||
-      (is_only_if_missing && entry.version.inode == 0)) {
+  struct {
+    FileLogEntry entry;
+    std::array<char, 256> path_start{};
+  } start;
+  const FileLogEntry& entry = start.entry;
+  if (pread(fd.Get(), &start, sizeof start, 0) < static_cast<ssize_t>(sizeof entry) ||
+      entry.access != FileAccess::kWorkingDirectory) {
+    return std::nullopt;
+  }
+  const std::string_view prefix(start.path_start.data(),
+                                std::min<size_t>(entry.path_length, start.path_start.size()));
+  if (absolute_path != nullptr &&
+      (entry.version.inode == 0 || !std::string_view(absolute_path).starts_with(prefix))) {
     return std::nullopt;
   }
   std::string path(entry.path_length, '\0');
@@ -166,8 +175,9 @@ std::optional<std::string> FindWorkingDirectorySubstitute(const char* path) {
   if (*path == '\0' || !GetTaskLog().is_in_task) return std::nullopt;
   const bool is_in_deleted_directory = IsInDeletedDirectory();
   if (!is_in_deleted_directory && *path != '/') return std::nullopt;
+  const PrivateHeapScope private_heap;
   const std::optional<TaskWorkingDirectory> directory =
-      ReadTaskWorkingDirectory(/*is_only_if_missing=*/!is_in_deleted_directory);
+      ReadTaskWorkingDirectory(*path == '/' ? path : nullptr);
   if (!directory.has_value() || !directory->IsNamedBy(path)) return std::nullopt;
   if (is_in_deleted_directory && directory->id == ReadDirectoryId(".")) return ".";
   if (*path != '/' || directory->substitute_fd == 0) return std::nullopt;
