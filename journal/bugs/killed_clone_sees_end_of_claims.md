@@ -6,6 +6,6 @@ Found by a tester (a model), area `core`. It is in 0.4.0 too.
 
 **Cause.** The daemon sees the end of the namespace's init process before the kernel has killed the other processes, and ended the waiting claims with success.
 
-**Fix.** They get `-ESTALE`, unless the tasks had ended before.
+**Fix.** They get `-ECANCELED`, unless the tasks had ended before. The first version gave `-ESTALE`, which no claim may return, as the promise check reported.
 
 **Test.** `test_killed_clone_never_sees_the_end_of_the_tasks`, seen to fail on the old code.

@@ -254,7 +254,7 @@ bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
                         hello_.clone_id));
   }
   // The processes of a killed namespace outlive its init process for an instant.
-  EndWork(had_ended ? absl::OkStatus() : MakeGuestError(ESTALE, "this attempt has ended"));
+  EndWork(had_ended ? absl::OkStatus() : MakeGuestError(ECANCELED, "this attempt has ended"));
   return !crash_reason.empty() && !tasks.empty();
 }
 
