@@ -22,4 +22,9 @@ clone replaces the `unlink` of SQLite's VFS, and skips the parent's journals. Th
 
 That callback needed the GIL under the connection's mutex, and deadlocked threads that shared any connection (`sqlite_unlink_callback_deadlocks_threads`, area `rlast`).
 It is gone too: the clone now changes the last byte of the journals' paths in its own memory. `test_threads_can_commit_beside_an_open_sqlite_transaction` was seen to fail before.
-After an item has swallowed a failed commit, later items of that clone read the rolled-back data, as they would in the parent.
+
+With those paths, a rollback in a clone left half of a large transaction, which later items read without an error (`python_map_reads_torn_sqlite_database`, area `rfinal`).
+A task now fails once the transaction has ended, and the first test requires that of a rollback again.
+
+**Open**, and a regression: `PRAGMA query_only` expires running statements, so an item that continues the parent's cursor over a compound query raises
+(`python_map_aborts_open_sqlite_cursor`). That error was kept, since the pragma prevents a silent loss.

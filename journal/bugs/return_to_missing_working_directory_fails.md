@@ -21,3 +21,4 @@ log. Both tests have such a case, seen to fail before.
 
 That comparison called the program's `malloc` for each such `open`, so one in a signal handler hung (`open_in_signal_handler_hangs_task`, area `rlast`). It now first
 compares the path's start on the stack. `test_open_allocates_nothing_in_a_missing_working_directory` was seen to fail before.
+That shortcut missed spellings with `//` or `/./` (`unnormalized_missing_working_directory_is_unchecked`, area `rfinal`), which now skip it. The listing test has such a case.

@@ -149,7 +149,7 @@ def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
             yield os.fsdecode(name), path
 
 
-def _protect_transaction(connection: Any) -> None:
+def _protect_transaction(connection: Any, protected: list[tuple[Any, str]]) -> None:
     """Any end of the parent's transaction in a clone would delete the parent's journal."""
     if not connection.in_transaction:
         return
@@ -159,7 +159,8 @@ def _protect_transaction(connection: Any) -> None:
     if sqlite.sqlite3_mutex_try(mutex) != 0:
         return  # An absent thread holds it.
     sqlite.sqlite3_mutex_leave(mutex)
-    for name, _ in list(_list_written_databases(connection)):
+    for name, path in list(_list_written_databases(connection)):
+        protected.append((connection, path))
         # A read would write dirty pages. 0 has no effect within a transaction.
         schema = name.replace('"', '""')
         connection.execute(f'PRAGMA "{schema}".cache_spill={(1 << 31) - 1}')
@@ -182,10 +183,11 @@ class LibraryBuffers:
         self._cpp_buffers = cpp_buffers
         self._file_states = [(file, _read_file_state(file)) for file in files]
         self._change_counts = []
+        self._transactions: list[tuple[Any, str]] = []
         for connection in connections:
             with _ignore_errors:  # It is closed.
                 self._change_counts.append((connection, connection.total_changes))
-                _protect_transaction(connection)
+                _protect_transaction(connection, self._transactions)
         self._stream_states = {}
         for stream, fd in _list_c_streams():
             if _is_log(fd) or not _is_stream_readable(stream):
@@ -209,6 +211,12 @@ class LibraryBuffers:
                 if connection.total_changes != change_count:
                     _, path = next(_list_written_databases(connection), ("", ""))
             if path:
+                raise create_write_error(path)
+        for connection, path in self._transactions:
+            has_ended = False  # A rollback cannot restore the file, so later reads would be torn.
+            with _ignore_errors:
+                has_ended = not any(_list_written_databases(connection))
+            if has_ended:
                 raise create_write_error(path)
         for stream, fd in _list_c_streams() if self._stream_states else ():
             if (expected := self._stream_states.get((stream, fd))) is None:

@@ -122,6 +122,7 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
         "os.system('start=$(/bin/pwd -P); cd /; find $start')",
         "os.system('start=$(/bin/pwd -P); cd /; ls $start')",
         "os.system('cd /; cd - && ls')",
+        "os.system('find /$PWD')",
         "os.system('grep -rs x $(/bin/pwd -P)')",
     ],
 )
@@ -130,7 +131,7 @@ def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_p
     job.command[2] = '"$0" -c "$1" {1} {2}'
     with pytest.raises(subprocess.CalledProcessError):
         run_map_on_private_file_system(shared_pool, job)
-    directory = tmp_path if "pwd" in call else "."
+    directory = tmp_path if "pwd" in call else "/" if "/$PWD" in call else "."
     assert f"looks for files in the directory {directory}" in capfd.readouterr().err
 
 

@@ -526,7 +526,7 @@ def test_sqlite_connection_is_readable_in_clones(run_script):
 
 def test_items_leave_an_open_sqlite_transaction_intact(run_script):
     run_script("""
-        import contextlib, sqlite3
+        import sqlite3
         for script, schema in [("", "main"), ("attach attached as a", "a")]:
             database = sqlite3.connect("" if script else "database")
             database.executescript(f"{script}; create table {schema}.t(n)")
@@ -534,12 +534,10 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
             execute_query = lambda query: database.execute(query).fetchall()
             assert map_items(execute_query, ["select count(*) from t"]) == [[(30_000,)]]
             writes = ["insert into t values (1)", f"create table {schema}.u(n)", "update t set n=1"]
-            for query in (*writes, "commit"):
-                with raises(sqlite3.DatabaseError):
+            for query in (*writes, "commit", "rollback"):
+                with raises((sqlite3.DatabaseError, OSError)):
                     map_items(execute_query, [query])
-            for method_name in ("rollback", "close"):
-                with contextlib.suppress(sqlite3.DatabaseError):
-                    map_items(lambda name: getattr(database, name)(), [method_name])
+            assert map_items(lambda _: database.close(), [0]) == [None]
             database.set_authorizer(lambda action, *_: 2 * (action == sqlite3.SQLITE_READ))
             assert map_items(execute_query, ["select n from t limit 1"]) == [[(None,)]]
             database.commit()

@@ -122,8 +122,14 @@ std::optional<TaskWorkingDirectory> ReadTaskWorkingDirectory(const char* absolut
   }
   const std::string_view prefix(start.path_start.data(),
                                 std::min<size_t>(entry.path_length, start.path_start.size()));
+  const auto may_name_directory = [prefix](std::string_view path) {
+    return path.starts_with(prefix) ||
+           std::ranges::any_of(std::array{"//", "/./", "/../"}, [path](const char* part) {
+             return path.find(part) != std::string_view::npos;
+           });
+  };
   if (absolute_path != nullptr &&
-      (entry.version.inode == 0 || !std::string_view(absolute_path).starts_with(prefix))) {
+      (entry.version.inode == 0 || !may_name_directory(absolute_path))) {
     return std::nullopt;
   }
   std::string path(entry.path_length, '\0');
