@@ -41,3 +41,21 @@ The same method, with ddabfe6.
 | Read of 256 MiB, ms | 1,213, 1,162, 449 | 673, 1,270, 661 |
 
 The warm fork of 512 MiB takes 0.09 s longer, presumably for the [comparison of its bytes](bugs/concurrent_migrations_hide_a_changed_page.md).
+
+## With the checksums in etcd
+
+The same method, with 9f25ab9. Reads were not repeated.
+
+| Case | 0.4.0 | 9f25ab9 |
+|---|---|---|
+| Cold fork, overhead in s | 4.96, 4.55, 4.52 | 4.55, 4.56, 4.62 |
+| Warm fork, overhead in s | 0.158, 0.152, 0.145 | 0.191, 0.203, 0.185 |
+| First start of 64 clones, ms | 197, 249, 193 | 201, 242, 177 |
+| Repeated start, ms | 153, 137, 170 | 165, 156, 150 |
+| Cold `map` job, s | 2.84, 2.92, 2.89 | 2.68, 2.84, 2.73 |
+| `map` job with a new parent, s | 2.80, 2.95, 3.00 | 2.77, 2.76, 2.83 |
+| Python, uneven items, s | 3.61, 3.52, 3.56 | 3.76, 3.54, 3.60 |
+| Python, cheap items, s | 0.43, 0.45, 0.45 | 0.46, 0.55, 0.46 |
+| First commit of 1 KiB on a pool, ms | 22, 24, 23 | 41, 39, 39 |
+| Second commit of 1 KiB, ms | 19, 19, 27 | 36, 29, 23 |
+| Commit of 256 MiB, ms | 752, 809, 813 | 960, 1,002, 938 |

@@ -73,6 +73,8 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | `PR_SET_KEEPCAPS`, `setuid`, `capset` and `setgid` abort a clone | Seen without a script, also in 0.4.0 |
 | | `test -d nonexistent/..` succeeds in a missing working directory; `samestat` fails for a file with a moved offset | Seen without a script |
 | `rdaemon` | An elastic restart whose only host keeps refusing may block large parents there | Not tried |
+| `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Seen once. Not fixed |
+| | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Seen once. Not fixed |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

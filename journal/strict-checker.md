@@ -159,9 +159,27 @@ parents run as three users in every profile. The schedules of the earlier profil
 | dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
 | 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
 
+## The last run
+
+**The full check did not pass.** It ran on b62bcd7 with `--keep-going --accelerate-disk-audit` and the tolerance of 0.5 s, 10 to 12 runs at a time for 30 minutes, at load
+averages of 250 to 395 on 32 cores. Of its 50 runs, 44 finished, 33 of them without a violation. The second form and `resident-mixed` on the relay, and `sort-mixed` and
+`sort-compound` on both fan-outs, were interrupted. That makes 293 episodes.
+
+| Episodes | Violation | State |
+|---|---|---|
+| 7 | `-ESTALE` from the claim of a killed clone | [Changed to `-ECANCELED`](bugs/killed_clone_sees_end_of_claims.md) |
+| `compound`, relay | `ENOTCONN` from an inherited file | [Open](bugs/served_file_read_fails_when_daemon_dies.md) |
+| `backlog-compound`, multicast | A list of clones timed out, because no second etcd member confirmed it | Not investigated |
+| `sort-compound`, relay | A sorted job with one clone failed with "tasks remain, and every clone is final", and named no failed clone | Not investigated |
+| `backlog-compound`, relay | Such a job failed because a page took over 8 s | Not investigated |
+| `repeat-partial`, relay | `ff_fork` gave `-ENOENT`, for the `pagemap` of a process that had ended | Not investigated |
+| `faultless`, relay; `resident-faultless`, multicast | No host answered within 5 s; a thread did not stop in time | Presumably the load |
+
+An earlier run, interrupted after about 7,000 forks, found [one bug](bugs/drain_of_clone_hosts_fails_new_job.md), which is fixed.
+
 ## Results for 0.5.0
 
-**The full check is incomplete, and did not pass.** Of its 38 runs with faults, 6 reached 500 forks, three of them without a violation. The others, and all 12
+**The first run was incomplete, and did not pass.** Of its 38 runs with faults, 6 reached 500 forks, three of them without a violation. The others, and all 12
 without faults, ran at least one episode. That makes 133 episodes and 6,069 forks in 80 minutes, on about 8 of 32 shared cores, at load averages of 92 to 525.
 No run used the final commit.
 
