@@ -24,6 +24,7 @@ constexpr uint64_t kCompareBytes = 16 * kPageSize;
 // Higher swap types encode migration entries, poisoned pages and markers.
 constexpr uint64_t kSwapTypeMask = 31;
 constexpr uint64_t kMaxSwapDeviceType = 15;
+constexpr uint64_t kMarkerType = 31;
 
 // A zero page proves nothing: it can replace a page that MADV_FREE let the kernel reclaim, after a
 // host has received that page's bytes.
@@ -69,10 +70,22 @@ bool IdentifiesAnonymousPage(PageMapEntry entry, const ZeroFrames& zero_frames) 
   return entry.IsSwapped() && (entry.GetFrame() & kSwapTypeMask) <= kMaxSwapDeviceType;
 }
 
+bool MayBeMigrationEntry(PageMapEntry entry) {
+  const uint64_t type = entry.GetFrame() & kSwapTypeMask;
+  return entry.IsSwapped() && type > kMaxSwapDeviceType && type != kMarkerType;
+}
+
+// A read of the page returns once its migration has ended.
+void WaitForMigration(const SnapshotReader& reader, uint64_t address) {
+  std::byte byte{};
+  reader.read_bytes(address, {&byte, 1}).IgnoreError();
+}
+
 struct FrameMatches {
   std::vector<AddressRange> resident_ranges;
   std::vector<AddressRange> swapped_ranges;
   bool overlaps_page_moves = false;
+  bool has_missed_moving_page = false;  // The kernel counts a move only at the end of its batch.
 };
 
 absl::StatusOr<FrameMatches> CompareFrames(const SnapshotReader& snapshot,
@@ -102,6 +115,12 @@ absl::StatusOr<FrameMatches> CompareFrames(const SnapshotReader& snapshot,
         entry.HasSameLocation(after[index]) && IdentifiesAnonymousPage(entry, zero_frames)) {
       AppendRange(entry.IsPresent() ? matches.resident_ranges : matches.swapped_ranges,
                   {address, kPageSize});
+    } else if (const bool is_migrating = MayBeMigrationEntry(entry);
+               is_migrating || MayBeMigrationEntry(after[index])) {
+      WaitForMigration(is_migrating ? snapshot : base, address);
+      matches.has_missed_moving_page = true;
+    } else if (!before[index].HasSameLocation(after[index])) {
+      matches.has_missed_moving_page = true;
     }
   }
   return matches;
@@ -158,7 +177,11 @@ RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& 
   const auto thread_count =
       std::min<uint64_t>({total_bytes / kMinBytesPerThread, kMaxThreadCount, GetUsableCoreCount()});
   const auto compare_frames = [&](size_t index) {
-    results[index] = CompareFrames(snapshot, base, chunks[index], *zero_frames);
+    for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+      results[index] = CompareFrames(snapshot, base, chunks[index], *zero_frames);
+      if (!results[index].ok() || !results[index]->has_missed_moving_page) return;
+      if (Clock::now() >= deadline) return;
+    }
   };
   const auto compare_between_moves = [&](size_t index) {
     for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {

@@ -68,6 +68,19 @@ TEST(SharedFramesTest, RejectsThatFrameIfTheMovesAreNotYetCounted) {
                         /*value=*/2, [] { return 0; }));
 }
 
+TEST(SharedFramesTest, FindsAPageThatIsMigratedDuringTheReads) {
+  constexpr uint64_t kOld = kPresent | kFrame;
+  constexpr uint64_t kNew = kOld + 1;
+  constexpr uint64_t kMigrating = kSwapped | 1 << 5 | 28;
+  const auto read_move_count = [] { return 0; };
+  for (const std::vector<uint64_t>& history :
+       {std::vector{kOld, kNew}, std::vector{kOld, kOld, kMigrating, kNew},
+        std::vector{kMigrating, kMigrating, kMigrating, kNew}}) {
+    EXPECT_TRUE(IsShared(history, history, /*value=*/1, read_move_count));
+    EXPECT_FALSE(IsShared(history, history, /*value=*/2, read_move_count));
+  }
+}
+
 TEST(SharedFramesTest, ComparesBytesIfPagesMayMoveDuringEveryAttempt) {
   const std::vector history{kPresent | kFrame};
   uint64_t move_count = 0;
