@@ -37,6 +37,8 @@ struct CaptureRequest {
   // parent, so a write to a clone's copy of them would be lost.
   bool detaches_shared_state = false;
   bool stdout_is_result = false;  // FF_FORK_STDOUT_IS_RESULT.
+  // Replaces the error of whichever step the end of the snapshot process has interrupted.
+  absl::Status snapshot_exit_error = absl::AbortedError("the snapshot process has ended");
 };
 
 // A step of a capture that has begun may outlast the deadline by this much. Abandoning it is safe,

@@ -110,6 +110,14 @@ absl::Status ImageCapture::CaptureUnfrozenState() {
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): a posted step owns its arguments.
 absl::Status ImageCapture::DescribeImage(std::shared_ptr<SnapshotProcess> snapshot) {
+  absl::Status status = DescribeSnapshot(snapshot);
+  if (status.ok() || absl::IsUnimplemented(status)) return status;
+  // A denial can leave the process in a ptrace stop, where it does not answer.
+  const TimePoint deadline = absl::IsPermissionDenied(status) ? Clock::now() : request_.deadline;
+  return snapshot->IsConnectionClosed(deadline) ? request_.snapshot_exit_error : status;
+}
+
+absl::Status ImageCapture::DescribeSnapshot(const std::shared_ptr<SnapshotProcess>& snapshot) {
   const TimePoint deadline = request_.deadline;
   const bool is_clone = request_.describe_inherited_memory != nullptr;
   FF_RETURN_IF_ERROR(snapshot->Open(request_.guest, descriptor_, is_clone, deadline));

@@ -48,6 +48,7 @@ class ImageCapture {
   const std::shared_ptr<const PageOrigins>& GetOrigins() const { return origins_; }
 
  private:
+  absl::Status DescribeSnapshot(const std::shared_ptr<SnapshotProcess>& snapshot);
   absl::Status DescribeLayout(const std::shared_ptr<SnapshotProcess>& snapshot,
                               const RangeSet& zero_ranges);
 

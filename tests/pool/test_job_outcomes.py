@@ -1,6 +1,7 @@
 """The state in which a task job ends, and the losses after which Python's map forks again."""
 
 import base64
+import contextlib
 import json
 import os
 import re
@@ -145,6 +146,28 @@ def test_queued_job_forks_again_after_the_loss_of_its_snapshot_or_daemon(pool, t
     (tmp_path / "gate").touch()
     blocker.communicate()
     assert process.communicate()[0] == EXPECTED_OUTPUT
+
+
+def test_fork_names_a_snapshot_that_is_killed_during_the_capture(pool):
+    # The mappings lengthen the capture. A fork without hosts waits until its snapshot is killed.
+    script = """if True:
+        import errno, flockfork, mmap
+        mappings = [mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, n % 2 * 2 + 1) for n in range(10_000)]
+        for _ in range(20):
+            try:
+                flockfork.fork(1, timeout=60)
+            except OSError as error:
+                print(errno.errorcode[error.errno], "snapshot process was killed" in str(error))
+    """
+    blocker = occupy_hosts(pool, 2)
+    spared_pids = set(list_snapshots(pool))
+    process = start_python(pool, script)
+    while process.poll() is None:
+        for pid in set(list_snapshots(pool)) - spared_pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+    assert process.communicate()[0] == "ECONNRESET True\n" * 20
+    blocker.communicate()
 
 
 @pytest.mark.parametrize("actions", [["restart"], ["kill-daemon", "restart"]])

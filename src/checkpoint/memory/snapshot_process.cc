@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "base/fd_wait.h"
 #include "base/file_io.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
@@ -20,6 +21,7 @@ using agent_protocol::Opcode;
 // once, and must not hold up a thread of the daemon.
 constexpr Duration kClonePopulateTimeout = 10min;
 constexpr Duration kPopulateTimeout = 5s;
+constexpr Duration kMaxExitDuration = 5s;
 
 }  // namespace
 
@@ -64,6 +66,13 @@ absl::Status SnapshotProcess::CheckAlive(TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const pid_t pid, IdentifyAgent(socket_.Get(), deadline));
   if (pid != pid_) return absl::InvalidArgumentError("the snapshot process was replaced");
   return absl::OkStatus();
+}
+
+// A killed process frees its memory before it closes its socket, so this waits for either an answer
+// or the end.
+bool SnapshotProcess::IsConnectionClosed(TimePoint deadline) {
+  CheckAlive(std::min(deadline, Clock::now() + kMaxExitDuration)).IgnoreError();
+  return WaitForFdEvents(socket_.Get(), POLLRDHUP, Clock::now());
 }
 
 bool SnapshotProcess::HasExited() const { return HasProcessExited(pidfd_.Get()); }

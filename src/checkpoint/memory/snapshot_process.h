@@ -31,6 +31,9 @@ class SnapshotProcess : public ByteSource {
   // then describes the snapshot, and not a dying process, whose pages look untouched, or another.
   absl::Status CheckAlive(TimePoint deadline);
 
+  // Whether the process has ended or is ending. Unlike HasExited, it does not require Open.
+  bool IsConnectionClosed(TimePoint deadline);
+
   // Returns the snapshot's mappings with their flags. Of each range in `large_ranges`, only a
   // mapping at the range's start is listed. Call CheckAlive afterwards.
   absl::StatusOr<std::vector<ProcMapping>> ReadMappingFlags(

@@ -191,6 +191,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connectio
       (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
   request.detaches_shared_state = request.detaches_descriptors && captures_child;
   request.stdout_is_result = record_.stdout_is_result();
+  request.snapshot_exit_error = MakeGuestError(ECONNRESET, kSnapshotLossReason);
   if (enclosing_attempt_ != nullptr) {
     namespace_hold_ = enclosing_attempt_->HoldNamespace();
     DescribeEnclosingAttempt(enclosing_attempt_, request);
