@@ -13,7 +13,6 @@
 namespace flockfork {
 namespace {
 
-constexpr std::chrono::seconds kLeaseTtl = 3s;
 constexpr Duration kRenewalInterval = 1s;
 // Hosts renew at multiples of this on the wall clock. Most of the cost of a lone renewal at etcd's
 // leader is waking its threads, which a batch pays once.

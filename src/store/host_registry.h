@@ -13,9 +13,11 @@
 
 namespace flockfork {
 
+inline constexpr std::chrono::seconds kLeaseTtl = 3s;
+
 // Lists this host in the pool for as long as the object exists and etcd is reachable. The entry
-// has a lease of 3 s. After an expiry the host registers again under a new lease, so keys that
-// were tied to the old one, such as a fork's coordinator key, stay deleted. Thread-safe.
+// has a lease of kLeaseTtl. After an expiry the host registers again under a new lease, so keys
+// that were tied to the old one, such as a fork's coordinator key, stay deleted. Thread-safe.
 class HostRegistry {
  public:
   // Returns once the host is listed. Sets format_version, and keeps is_draining from the host's

@@ -334,6 +334,20 @@ def test_clone_whose_host_receives_no_pages_restarts_without_a_standby(create_po
     check_restart_after_blocking_pages(ScriptedFork(pool, 1, image_mib=64), tmp_path)
 
 
+def test_clone_that_is_partitioned_from_its_memory_server_restarts(create_pool, tmp_path):
+    pool = create_pool(3, settings={"source_timeout_seconds": 8, "standby": False})
+    fork = ScriptedFork(pool, 1, image_mib=64)
+    gate_path = pool.directory / "gate"
+    verify_in_all_clones(fork, gate_path)
+    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}["host0"]
+    pool.add_input_rules(fork.get_member(1)["host"], f"ip saddr {address} drop")
+    gate_path.touch()
+    fork.wait_for_attempt(1, 2)
+    verify_in_all_clones(fork, pool.directory)
+    assert fork.join_clones() == 1
+    assert read_results(fork, tmp_path) == {1: "intact"}
+
+
 def test_clones_finish_behind_a_path_that_drops_large_packets(create_pool, tmp_path):
     pool = create_pool(3, mtu=9000)
     # A local link keeps batches of datagrams together, so the rule matches frames of one fragment.

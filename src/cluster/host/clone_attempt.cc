@@ -141,7 +141,7 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
   GetMember()->CancelCommit();
   if (outcome.is_source_timeout) {
     outcome.is_retriable =
-        HasResponsiveStandby(context_, GetMember()->GetView().GetState()->record,
+        HasResponsiveStandby(context_, *GetMember()->GetView().GetState(),
                              /*includes_parent=*/!image_->generation->HasServerReportedMiss());
   }
   const MemberIdentity& identity = GetMember()->GetIdentity();
