@@ -283,7 +283,8 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
     if (had_tasks && !holds_tasks()) std::this_thread::sleep_for(kExitTimeout);
     const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock();
     if (remaining_attempt == nullptr || weak_worker.expired()) return;
-    remaining_attempt->Kill({kTaskQueueEndedReason, /*is_retriable=*/false});
+    remaining_attempt->KillExceptSnapshots({kTaskQueueEndedReason, /*is_retriable=*/false},
+                                           /*is_fork_killed=*/true);
   }).detach();
   return worker;
 }

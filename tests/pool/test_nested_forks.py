@@ -10,7 +10,7 @@ from test_repeated_forks import list_snapshots
 SETTINGS = {"transport.prefetch": False, "source_timeout_seconds": 10}
 
 
-@pytest.mark.parametrize("ending", ["fail", "kill"])
+@pytest.mark.parametrize("ending", ["fail", "kill", "queue_end"])
 def test_nested_clone_outlives_the_clone_that_forked_it(create_pool, tmp_path, ending):
     pool = create_pool(3, settings=SETTINGS)
     fork_id = pool.run_guest("late_reader", ending, tmp_path / "start").stdout.strip()
