@@ -2,8 +2,10 @@
  * ff_fork. argv[1] selects what the clone does with its streams. */
 #include <errno.h>
 #include <fcntl.h>
+#include <stdbool.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include "expect.h"
 
@@ -38,8 +40,15 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "duplicate") == 0) EXPECT(dup2(STDERR_FILENO, kDuplicateFd) >= 0);
   if (strcmp(argv[1], "open_output") == 0)
     EXPECT(setgid(kUserId) == 0 && setuid(kUserId) == 0 && prctl(PR_SET_DUMPABLE, 1) == 0);
+  const bool captures_output = strcmp(argv[1], "pipe") == 0 || strcmp(argv[1], "socket") == 0;
+  if (captures_output) {
+    int fds[2];
+    EXPECT((argv[1][0] == 'p' ? pipe(fds) : socketpair(AF_UNIX, SOCK_STREAM, 0, fds)) == 0);
+    EXPECT(dup2(fds[1], STDOUT_FILENO) >= 0);
+  }
   ff_cluster* cluster = NULL;
   const int id = ff_fork_with_flags(&kOptions, FF_FORK_STDOUT_IS_RESULT, &cluster);
+  if (captures_output && id <= 0) return fprintf(stderr, "%d %s", id, ff_get_last_error()) < 0;
   if (id < 0) return printf("%d %s", id, ff_get_last_error()) < 0;
   if (id > 0) run_clone(argv[1]);
   char result[16] = "";

@@ -56,3 +56,9 @@ def test_ambiguous_duplicate_is_refused_if_standard_output_is_the_result(shared_
     assert shared_pool.run_guest("clone_streams", "duplicate").stdout == "result"
     output = shared_pool.run_guest("clone_streams", "duplicate", stderr=subprocess.STDOUT).stdout
     assert output.startswith(f"{-errno.ENOTSUP} ") and "descriptor 9 " in output
+
+
+@pytest.mark.parametrize("kind", ["pipe", "socket"])
+def test_standard_output_that_the_parent_reads_is_refused_as_the_result(shared_pool, kind):
+    output = shared_pool.run_guest("clone_streams", kind).stderr
+    assert output.startswith(f"{-errno.ENOTSUP} ") and "other end" in output

@@ -309,6 +309,11 @@ absl::Status FileCapture::DescribeFiles(proto::Descriptor& descriptor) {
       DescribeStandardStreams(file, descriptor);
       continue;
     }
+    if (stdout_is_result_ && file.HasNumber(STDOUT_FILENO) && channel_ends_.contains(&file)) {
+      return MakeRefusal(
+          "the process has the other end of its standard output, so the clone's output would not "
+          "reach its result; close that end before ff_fork");
+    }
     OpenFile& description = *descriptor.add_open_files();
     description.mutable_numbers()->Assign(file.numbers.begin(), file.numbers.end());
     description.set_status_flags(file.flags);
