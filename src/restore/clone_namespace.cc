@@ -53,6 +53,7 @@ absl::StatusOr<UniqueFd> CreateInitProgram() {
 struct SpawnArguments {
   int program_fd = -1;
   int socket_fd = -1;
+  int fuse_socket_fd = -1;
   int64_t error = 0;
 };
 
@@ -61,6 +62,7 @@ __attribute__((no_sanitize("address", "thread"))) int ExecuteInit(void* opaque_a
   auto& arguments = *static_cast<SpawnArguments*>(opaque_arguments);
   static const char* const kArgumentList[] = {"ff-init", nullptr};
   InvokeSyscall(SYS_dup2, arguments.socket_fd, init_protocol::kSocketFd);
+  InvokeSyscall(SYS_dup2, arguments.fuse_socket_fd, init_protocol::kFuseSocketFd);
   arguments.error = InvokeSyscall(SYS_execveat, arguments.program_fd, "", kArgumentList,
                                   &kArgumentList[1], AT_EMPTY_PATH);
   return 1;
@@ -80,7 +82,10 @@ absl::StatusOr<std::unique_ptr<CloneNamespace>> CloneNamespace::Create() {
 absl::Status CloneNamespace::StartInit() {
   FF_ASSIGN_OR_RETURN(const UniqueFd program, CreateInitProgram());
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
-  SpawnArguments arguments{.program_fd = program.Get(), .socket_fd = sockets.remote.Get()};
+  FF_ASSIGN_OR_RETURN(SocketPair fuse_sockets, CreateProcessSocketPair());
+  SpawnArguments arguments{.program_fd = program.Get(),
+                           .socket_fd = sockets.remote.Get(),
+                           .fuse_socket_fd = fuse_sockets.remote.Get()};
   std::vector<std::byte> stack(size_t{64} << 10);
 
   // The C library would leave the signals that it uses itself unblocked.
@@ -97,6 +102,7 @@ absl::Status CloneNamespace::StartInit() {
   }
   init_pidfd_.Reset(pidfd);
   socket_ = std::move(sockets.local);
+  fuse_socket_ = std::move(fuse_sockets.local);
   // The file stays a guest's /proc/self/exe if this host lacks its program. Executing that must
   // fail, and not run init.
   if (fchmod(program.Get(), 0) != 0) return MakeErrnoError("fchmod of the clone's init failed");

@@ -34,6 +34,8 @@ class CloneNamespace {
 
   // Becomes readable when the guest or init has exited.
   int GetSocket() const { return socket_.Get(); }
+  // The other end of init_protocol::kFuseSocketFd, for ServedFileSystem::Mount.
+  UniqueFd& GetFuseSocket() { return fuse_socket_; }
   int GetInitPidfd() const { return init_pidfd_.Get(); }
   pid_t GetInitPid() const { return init_pid_; }
 
@@ -47,6 +49,7 @@ class CloneNamespace {
   absl::Status SetClocks(const proto::Descriptor& descriptor) const;
 
   UniqueFd socket_;
+  UniqueFd fuse_socket_;
   pid_t init_pid_ = 0;
   UniqueFd init_pidfd_;
 };

@@ -67,8 +67,9 @@ absl::Status CloneProcess::State::MountServedFiles(const RestoreRequest& request
     KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
     clone_namespace->Kill();
   };
-  FF_ASSIGN_OR_RETURN(
-      served_files, ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone));
+  FF_ASSIGN_OR_RETURN(served_files,
+                      ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone,
+                                              clone_namespace->GetFuseSocket()));
   return absl::OkStatus();
 }
 

@@ -16,6 +16,7 @@
 #include "base/procfs.h"
 #include "process/kernel_time.h"
 #include "process/mounts.h"
+#include "process/process_socket.h"
 
 namespace flockfork {
 namespace {
@@ -56,11 +57,13 @@ class Executor {
 };
 
 // Gives the calling thread a descriptor table of its own with only `kept_fds` and standard streams.
-bool IsolateDescriptors(std::array<int, 2> kept_fds) {
+bool IsolateDescriptors(std::array<int, 3> kept_fds) {
   std::ranges::sort(kept_fds);
-  if (close_range(kept_fds[1] + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
-  close_range(STDERR_FILENO + 1, kept_fds[0] - 1, 0);
-  close_range(kept_fds[0] + 1, kept_fds[1] - 1, 0);
+  if (close_range(kept_fds.back() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  for (int first_fd = STDERR_FILENO + 1; const int kept_fd : kept_fds) {
+    if (first_fd < kept_fd) close_range(first_fd, kept_fd - 1, 0);
+    first_fd = kept_fd + 1;
+  }
   return true;
 }
 
@@ -76,6 +79,7 @@ absl::StatusOr<UniqueFd> CreateMount(int device_fd) {
 // A process that waits for a FUSE reply cannot be killed until /dev/fuse is closed, and it may be a
 // thread of the daemon, which then keeps the daemon's descriptor table open. So the thread that
 // serves requests keeps /dev/fuse in a table of its own, and leaves reading pages to the executor.
+// That table also has the socket whose closing makes init release its reference to /dev/fuse.
 class ServedFileSystem::Server {
  public:
   Server(const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
@@ -94,12 +98,12 @@ class ServedFileSystem::Server {
     if (thread_.joinable()) thread_.join();
   }
 
-  // The caller closes its `device_fd` afterwards.
-  absl::Status Start(int device_fd) {
+  // The caller closes its `device_fd` and `init_socket_fd` afterwards.
+  absl::Status Start(int device_fd, int init_socket_fd) {
     std::promise<bool> is_started;
     std::future<bool> result = is_started.get_future();
-    thread_ = std::thread([this, device_fd, is_started = std::move(is_started)]() mutable {
-      fuse_session* session = CreateSession(device_fd);
+    thread_ = std::thread([this, device_fd, init_socket_fd, is_started = std::move(is_started)]() mutable {
+      fuse_session* session = CreateSession(device_fd, init_socket_fd);
       session_ = session;
       is_started.set_value(session != nullptr);
       if (session != nullptr) ServeRequests(session);
@@ -119,13 +123,13 @@ class ServedFileSystem::Server {
     return *static_cast<Server*>(fuse_req_userdata(request));
   }
 
-  fuse_session* CreateSession(int device_fd) {
+  fuse_session* CreateSession(int device_fd, int init_socket_fd) {
     static constexpr fuse_lowlevel_ops kOperations = {.lookup = HandleLookup,
                                                       .getattr = HandleGetattr,
                                                       .open = HandleOpen,
                                                       .read = HandleRead,
                                                       .opendir = HandleOpendir};
-    if (!stop_event_.IsValid() || !IsolateDescriptors({device_fd, stop_event_.Get()})) {
+    if (!stop_event_.IsValid() || !IsolateDescriptors({device_fd, init_socket_fd, stop_event_.Get()})) {
       return nullptr;
     }
     char program_name[] = "flockforkd";
@@ -241,20 +245,23 @@ ServedFileSystem::~ServedFileSystem() = default;
 
 absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
     const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
-    std::function<void(const absl::Status&)> on_read_failure) {
+    std::function<void(const absl::Status&)> on_read_failure, UniqueFd& init_socket) {
   const UniqueFd device(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!device.IsValid()) return MakeErrnoError("opening /dev/fuse failed; run modprobe fuse");
   std::unique_ptr<ServedFileSystem> file_system(new ServedFileSystem);
   FF_ASSIGN_OR_RETURN(file_system->mount_, CreateMount(device.Get()));
   file_system->server_ =
       std::make_unique<Server>(descriptor, std::move(pages), std::move(on_read_failure));
-  FF_RETURN_IF_ERROR(file_system->server_->Start(device.Get()));
+  FF_RETURN_IF_ERROR(file_system->server_->Start(device.Get(), init_socket.Get()));
   file_system->missing_directory_.Reset(
       openat(file_system->mount_.Get(), kMissingDirectoryName, O_PATH | O_CLOEXEC));
   if (!file_system->missing_directory_.IsValid() ||
       !file_system->server_->DeleteMissingDirectory()) {
     return absl::InternalError("creating a deleted directory on FUSE failed");
   }
+  const char byte = 0;
+  FF_RETURN_IF_ERROR(SendToProcess(init_socket.Get(), &byte, sizeof byte, device.Get()));
+  init_socket.Reset();
   return file_system;
 }
 

@@ -16,10 +16,12 @@ class ServedFileSystem {
  public:
   // `on_read_failure` runs, on another thread, before the clone could see the error. All later
   // reads of uncached pages fail too.
+  // On success, /dev/fuse is in flight on `init_socket`, which has moved to the server's thread and
+  // closes when that thread ends. From then on, reads block until the socket's peer closes.
   static absl::StatusOr<std::unique_ptr<ServedFileSystem>> Mount(
       const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
-      std::function<void(const absl::Status&)> on_read_failure);
-  // Waits for a read in progress. Later reads fail.
+      std::function<void(const absl::Status&)> on_read_failure, UniqueFd& init_socket);
+  // Waits for a read in progress.
   ~ServedFileSystem();
 
   // Opens descriptor.open_files(file_index), which is a regular file.

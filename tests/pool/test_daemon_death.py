@@ -1,4 +1,4 @@
-"""SIGKILL to flockforkd while a clone, or its fork(2) child, is blocked on a page.
+"""SIGKILL to flockforkd while a clone, or its fork(2) child, is blocked on a page or a file.
 
 FLOCKFORK_KILL_COUNT sets the number of killed daemons for each kind of reader.
 """
@@ -21,12 +21,12 @@ CLONE_HOSTS = ",".join(f"host{index + 1}" for index in range(CLONE_COUNT))
 SETTINGS = {"standby": False, "transport.prefetch": False}
 
 
-def get_wait_channels(state_path):
+def get_wait_channels(state_path, process_name="blocked_reader"):
     """Returns the kernel function in which each thread that maps `state_path` waits."""
     channels = []
     for directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if (directory / "comm").read_text(errors="replace").strip() != "blocked_reader":
+            if (directory / "comm").read_text(errors="replace").strip() != process_name:
                 continue
             if str(state_path) in (directory / "maps").read_text():
                 channels += [path.read_text() for path in directory.glob("task/*/wchan")]
@@ -45,6 +45,17 @@ def start_blocked_readers(pool, state_path, reader):
         state_file.write(b"\1")
     wait_until(lambda: get_wait_channels(state_path).count("handle_userfault") == CLONE_COUNT)
     return parent, fork_id
+
+
+def stop_init_processes(daemon_pid):
+    """Returns their PIDs. A stopped init process cannot end its clone when the daemon dies."""
+    init_pids = []
+    for children_path in Path(f"/proc/{daemon_pid}/task").glob("*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for child_pid in map(int, children_path.read_text().split()):
+                os.kill(child_pid, signal.SIGSTOP)
+                init_pids.append(child_pid)
+    return init_pids
 
 
 @pytest.mark.parametrize("reader", ["clone", "child"])
@@ -72,11 +83,7 @@ def test_reader_that_outlives_its_daemon_stays_blocked(create_pool, reader):
     start_blocked_readers(pool, state_path, reader)
     daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
     for host in CLONE_HOSTS.split(","):
-        # A stopped init process cannot end its clone when the daemon dies.
-        for children_path in Path(f"/proc/{daemon_pids[host]}/task").glob("*/children"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                for child_pid in children_path.read_text().split():
-                    os.kill(int(child_pid), signal.SIGSTOP)
+        stop_init_processes(daemon_pids[host])
     pool.inject_fault(CLONE_HOSTS, "kill-daemon")
     pool.inject_fault("host0", "heal")
 
@@ -85,6 +92,33 @@ def test_reader_that_outlives_its_daemon_stays_blocked(create_pool, reader):
     wait_until(lambda: log_path.read_text().count("is fenced") >= CLONE_COUNT)
     assert get_wait_channels(state_path).count("handle_userfault") == CLONE_COUNT
     assert state_path.read_bytes()[1:] == b"r" * CLONE_COUNT
+
+
+@pytest.mark.parametrize("reader", ["clone", "child"])
+def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, reader):
+    pool = create_pool(2, settings=SETTINGS)
+    state_path = pool.directory / "state"
+    state_path.write_bytes(bytes(2))
+    state_path.with_suffix(".input").write_bytes(b"\1" * (16 << 20))
+    pool.start_guest("file_reader", state_path, reader)
+    wait_until(lambda: state_path.read_bytes()[1:] == b"r")
+    pool.inject_fault("host0", "isolate")
+    with state_path.open("r+b") as state_file:
+        state_file.write(b"\1")
+    wait_until(lambda: "folio_wait_bit_common" in get_wait_channels(state_path, "file_reader"))
+    daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
+    init_pids = stop_init_processes(daemon_pids["host1"])
+    pool.inject_fault("host1", "kill-daemon")
+    pool.inject_fault("host0", "heal")
+
+    # The host's lease expires seconds after the kernel has released all of the daemon's files.
+    wait_until(lambda: "is fenced" in (pool.directory / "host0" / "log").read_text())
+    assert state_path.read_bytes()[1:] == b"r"
+    assert get_wait_channels(state_path, "file_reader")
+    for init_pid in init_pids:
+        os.kill(init_pid, signal.SIGCONT)
+    wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in init_pids))
+    assert state_path.read_bytes()[1:] == b"r"
 
 
 def test_blocked_reader_continues_when_the_source_returns(create_pool):
