@@ -168,7 +168,7 @@ averages of 250 to 395 on 32 cores. Of its 50 runs, 44 finished, 33 of them with
 | Episodes | Violation | State |
 |---|---|---|
 | 7 | `-ESTALE` from the claim of a killed clone | [Changed to `-ECANCELED`](bugs/killed_clone_sees_end_of_claims.md) |
-| `compound`, relay | `ENOTCONN` from an inherited file | [Open](bugs/served_file_read_fails_when_daemon_dies.md) |
+| `compound`, relay | `ENOTCONN` from an inherited file | [Fixed](bugs/served_file_read_fails_when_daemon_dies.md) |
 | `backlog-compound`, multicast | A list of clones timed out, because no second etcd member confirmed it | Not investigated |
 | `sort-compound`, relay | A sorted job with one clone failed with "tasks remain, and every clone is final", and named no failed clone | Not investigated |
 | `backlog-compound`, relay | Such a job failed because a page took over 8 s | Not investigated |

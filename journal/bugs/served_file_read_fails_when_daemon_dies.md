@@ -1,12 +1,23 @@
-# A read of a served file returns an error when the daemon dies (open)
+# A read of a served file returned an error when the daemon died
 
 Found by the promise checker (a model ran it), in one `compound` episode.
 
-**Symptom.** A clone got `ENOTCONN` from an inherited file, and ran on for an instant. It cannot commit, but its own writes elsewhere take effect.
+**Symptom.** A clone got `ENOTCONN` from an inherited file, and ran on for an instant. It could not commit, but its own writes elsewhere took effect.
 
-**Cause**, by reading. The daemon's death closes `/dev/fuse`, which ends pending reads before the namespace's init process has killed the clone.
+**Cause.** The daemon's death closed `/dev/fuse`, which ends pending reads, before the namespace's init process had killed the clone.
 
-**Fix.** None was built, for lack of time. The init process could hold `/dev/fuse` until it has killed the namespace, if the destructor of the file
-system no longer relied on closing it.
+**Fix.** The daemon sends `/dev/fuse` to a second socket of the init process, which never receives it, so it is not in `/proc/1/fd`. That socket closes
+when init exits, after its `kill(-1)`. Init also ends when the socket's other end closes, which only the FUSE server's thread has. The first socket would
+not do: a daemon thread that waits for a FUSE reply keeps it open, and waits until init has exited.
 
-**Test.** `tests/known_bugs/scripts/served_file_read_fails_when_daemon_dies.sh` exits 1, and its control 0.
+**The same after a lost source**, found by a developer (a model). The daemon killed the clone's first process and init, and failed the read at once. A child
+saw `EIO` in 19 of 48 clones. The daemon now shuts down its side of the first socket, and fails the read when init has closed the other, or after 5 s.
+
+**Remainder**, by reading. An init process that gets `SIGKILL` closes its files before the kernel kills the namespace. So the race remains if init and the
+daemon are killed together, and for a descendant of a task's process whose source is lost, because that kills the whole attempt first. `flockfork kill` gave no
+read error in 30 runs with four readers.
+
+**Cost.** One socket pair for each restored process, of which the daemon keeps one descriptor, and one descriptor in flight if the process has a FUSE mount.
+
+**Test.** `test_read_of_a_served_file_blocks_until_init_ends_the_clone` and `test_child_ends_before_it_sees_a_failed_read_of_a_served_file`, seen to fail on
+the old code. `DaemonAndInitEndIfTheDaemonIsKilledInItsOwnRead` hangs without init's watch of the second socket.

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
 
+#include "base/fd_wait.h"
 #include "base/pidfd.h"
 #include "base/procfs.h"
 #include "base/text_file.h"
@@ -24,6 +26,7 @@ namespace {
 using init_protocol::Report;
 
 constexpr Duration kInitTimeout = 30s;
+constexpr Duration kKillTimeout = 5s;
 
 constexpr const char* kStepNames[] = {"making the clone's mounts private",
                                       "mounting /proc for the clone",
@@ -163,6 +166,14 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
 }
 
 void CloneNamespace::Kill() const { KillProcess(init_pidfd_.Get()); }
+
+// A killed init closes its socket before it kills the namespace. One that sees the end of the
+// stream does so afterwards.
+void CloneNamespace::KillAndWaitForSignals() const {
+  shutdown(socket_.Get(), SHUT_WR);
+  WaitForFdEvents(socket_.Get(), POLLRDHUP, Clock::now() + kKillTimeout);
+  Kill();
+}
 
 GuestExit CloneNamespace::WaitForGuest() const {
   // Without a report, init was killed, and the kernel kills the namespace with it.

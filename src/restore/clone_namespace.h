@@ -40,6 +40,8 @@ class CloneNamespace {
   pid_t GetInitPid() const { return init_pid_; }
 
   void Kill() const;
+  // Returns once every process has been sent SIGKILL, unless init is stopped or was killed.
+  void KillAndWaitForSignals() const;
   GuestExit WaitForGuest() const;
 
  private:

@@ -64,8 +64,8 @@ absl::Status CloneProcess::State::MountServedFiles(const RestoreRequest& request
   if (served_files != nullptr) return absl::OkStatus();
   const auto kill_clone = [this, report = request.on_read_failure](const absl::Status& status) {
     if (report) report(AddContext(status, "reading a file of the parent's host failed"));
-    KillProcess(guest_pidfd.Get());  // Init would take the guest down only after the read returns.
-    clone_namespace->Kill();
+    clone_namespace->KillAndWaitForSignals();
+    KillProcess(guest_pidfd.Get());  // A killed init could do so only after the read has returned.
   };
   FF_ASSIGN_OR_RETURN(served_files,
                       ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone,

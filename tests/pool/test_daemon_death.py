@@ -47,6 +47,13 @@ def start_blocked_readers(pool, state_path, reader):
     return parent, fork_id
 
 
+def start_file_reader(pool, state_path, reader):
+    state_path.write_bytes(bytes(2))
+    state_path.with_suffix(".input").write_bytes(b"\1" * (16 << 20))
+    pool.start_guest("file_reader", state_path, reader)
+    wait_until(lambda: state_path.read_bytes()[1:] == b"r")
+
+
 def stop_init_processes(daemon_pid):
     """Returns their PIDs. A stopped init process cannot end its clone when the daemon dies."""
     init_pids = []
@@ -98,10 +105,7 @@ def test_reader_that_outlives_its_daemon_stays_blocked(create_pool, reader):
 def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, reader):
     pool = create_pool(2, settings=SETTINGS)
     state_path = pool.directory / "state"
-    state_path.write_bytes(bytes(2))
-    state_path.with_suffix(".input").write_bytes(b"\1" * (16 << 20))
-    pool.start_guest("file_reader", state_path, reader)
-    wait_until(lambda: state_path.read_bytes()[1:] == b"r")
+    start_file_reader(pool, state_path, reader)
     pool.inject_fault("host0", "isolate")
     with state_path.open("r+b") as state_file:
         state_file.write(b"\1")
@@ -119,6 +123,19 @@ def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, rea
         os.kill(init_pid, signal.SIGCONT)
     wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in init_pids))
     assert state_path.read_bytes()[1:] == b"r"
+
+
+def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool):
+    pool = create_pool(2, settings={**SETTINGS, "source_timeout_seconds": 2, "max_clone_count": 16})
+    state_paths = [pool.directory / f"state{index:02}" for index in range(16)]
+    for state_path in state_paths:
+        start_file_reader(pool, state_path, "child")
+    pool.inject_fault("host0", "isolate")
+    for state_path in state_paths:
+        with state_path.open("r+b") as state_file:
+            state_file.write(b"\1")
+    wait_until(lambda: not any(get_wait_channels(path, "file_reader") for path in state_paths))
+    assert b"".join(path.read_bytes()[1:] for path in state_paths) == b"r" * len(state_paths)
 
 
 def test_blocked_reader_continues_when_the_source_returns(create_pool):
