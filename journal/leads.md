@@ -60,7 +60,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | A forkserver pool raises `ChildProcessError` | So it does after `os.fork` |
 | | `O_DIRECT` | Fixed: [commit_of_direct_descriptor_gives_einval](bugs/commit_of_direct_descriptor_gives_einval.md) |
 | | Polars aborts in a clone once the parent has used it. `k2 classify` is refused. A fork under `srun --mpi=pmi2` needs `flockfork run` | Seen, each with an error. Not investigated |
-| | Python's `os.path.exists` and `glob` find nothing on a host without the working directory | Not tried again |
+| | Python's `os.path.exists` and `glob` find nothing on a host without the working directory | Reproduced in Python's `map`; the command fails the job. Open: [python_map_misses_files_of_working_directory](bugs/python_map_misses_files_of_working_directory.md) |
 | | `--un` files of bowtie2 and hisat2 differ for reads without bases; subinterpreters; SIF images of users other than root | Not pursued |
 | `core` | `ff_fork` of a fork that is being removed gave `-ECANCELED` without a reason | Seen once |
 | | Task crashes rewrite large member records: 32 crashes per second grew etcd's database to 275 MB | Dozens of clones were not tried |
@@ -71,10 +71,12 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | Retention ignores a fork that serves a nested one | Not reproduced in one run |
 | `rmemory` | An inherited `GzipFile` that another thread reads gives `EINVAL` despite `seek(0)`, or aborts the clone | Seen without a script. 0.4.0 stalled |
 | | `PR_SET_KEEPCAPS`, `setuid`, `capset` and `setgid` abort a clone | Seen without a script, also in 0.4.0 |
-| | `test -d nonexistent/..` succeeds in a missing working directory; `samestat` fails for a file with a moved offset | Seen without a script |
+| | `test -d nonexistent/..` succeeds in a missing working directory | Reproduced. Open: [path_through_nonexistent_directory_is_found](bugs/path_through_nonexistent_directory_is_found.md) |
+| | `samestat` fails for a file with a moved offset | Seen without a script |
 | `rdaemon` | An elastic restart whose only host keeps refusing may block large parents there | Not tried |
-| `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Seen once. Not fixed |
+| `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Fixed: [search_above_missing_working_directory_is_empty](bugs/search_above_missing_working_directory_is_empty.md) |
 | | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Seen once. Not fixed |
+| `restore` | A daemon that is killed during the one lookup in `ServedFileSystem::Mount` may never exit, because its own descriptor table then has `/dev/fuse` | By reading. Not tried |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

@@ -150,7 +150,7 @@ class MountRestorer {
                                  /*attributes=*/0);
     }
     // A placeholder hides what the missing source would. It cannot be listed or opened, so that it
-    // does not pass for an empty directory or file.
+    // does not pass for an empty directory or file. map/worker/task_file_log.cc relies on the mode.
     google::protobuf::RepeatedPtrField<proto::CopiedFile> files;
     if (IsTemporaryDirectory(mount.mount_point())) {
       files.Add()->set_mode(S_IFDIR | 01777);

@@ -88,15 +88,15 @@ def run_map_on_private_file_system(pool, job):
     )
 
 
-def create_job_in_private_directory(directory, statement):
+def create_job_in_private_directory(directory, statement, subdirectory="sample"):
     """The program gets its mates through symbolic links."""
-    (directory / "job").mkdir()
+    (directory / "job" / subdirectory).parent.mkdir(parents=True)
     script = f"""import glob, os, sys
 for path in sys.argv[1:]: print(open(path).read().split()[0])
 {statement}"""
     wrapper = 'ln -s {1} a && ln -s {2} b && "$0" -c "$1" a b'
     command = ["sh", "-c", wrapper, sys.executable, script]
-    return MapJob(directory / "job" / "sample", command, (MATES[0][:1], MATES[1][:1]))
+    return MapJob(directory / "job" / subdirectory, command, (MATES[0][:1], MATES[1][:1]))
 
 
 def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_pool, tmp_path):
@@ -133,6 +133,21 @@ def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_p
         run_map_on_private_file_system(shared_pool, job)
     directory = tmp_path if "pwd" in call else "/" if "/$PWD" in call else "."
     assert f"looks for files in the directory {directory}" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "search_path", ["private", "private/project", "private/project/sample/.."]
+)
+def test_search_above_a_missing_working_directory_fails_the_job(
+    shared_pool, tmp_path, capfd, search_path
+):
+    """A clone has a placeholder for the mount `private`, and nothing below it."""
+    statement = f"os.system('grep -rs x {tmp_path / search_path}')"
+    job = create_job_in_private_directory(tmp_path, statement, "project/sample")
+    (job.directory.parent / "regions.bed").touch()
+    with pytest.raises(subprocess.CalledProcessError):
+        run_map_on_private_file_system(shared_pool, job)
+    assert f"looks for files in the directory {tmp_path / search_path}" in capfd.readouterr().err
 
 
 def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool, tmp_path):

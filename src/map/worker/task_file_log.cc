@@ -1,6 +1,7 @@
 #include "map/worker/task_file_log.h"
 
 #include <fnmatch.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -89,6 +90,19 @@ std::string NormalizePath(const std::filesystem::path& path) {
   return normal_path.has_filename() ? normal_path : normal_path.parent_path();
 }
 
+// Whether the normalized `path` is `directory` or below it.
+bool IsInDirectory(const std::string& path, const std::string& directory) {
+  return (path + "/").starts_with(NormalizePath(directory) + "/");
+}
+
+// Whether `path` replaces a mount that this host lacks (restore/mount_restore.cc). Each process has
+// its own placeholder, but no task can have created an entry there.
+bool IsMountPlaceholder(const std::string& path, const struct stat& status) {
+  struct statvfs file_system {};
+  return status.st_mode == (S_IFDIR | 0111) && statvfs(path.c_str(), &file_system) == 0 &&
+         (file_system.f_flag & ST_RDONLY) != 0;
+}
+
 // Returns whether every host has entries of its own in the directory `path`, or only this task has
 // the directory.
 bool IsLocalDirectory(const FileLogEntry& entry, const std::string& path, int64_t start_time_ns) {
@@ -98,8 +112,8 @@ bool IsLocalDirectory(const FileLogEntry& entry, const std::string& path, int64_
   const std::string real_path = NormalizePath(std::filesystem::weakly_canonical(path, error));
   struct stat status {};
   stat(path.c_str(), &status);
-  return status.st_dev != entry.device || IsHostFile(real_path) || real_path == "/" ||
-         real_path == "/dev" ||
+  return (status.st_dev != entry.device && !IsMountPlaceholder(path, status)) ||
+         IsHostFile(real_path) || real_path == "/" || real_path == "/dev" ||
          (real_path.starts_with("/dev/") && !real_path.starts_with("/dev/shm/")) ||
          std::ranges::count(ListTemporaryDirectories(), real_path) > 0 ||
          IsTemporaryFileOfTask(path, start_time_ns);
@@ -142,9 +156,11 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
   // A program may test the path of its output, and Python tests the directories of its modules.
   std::set<std::string> optional_paths;
   std::map<std::string, FileLogEntry> listings;
+  std::string working_directory;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& path) {
-    if (entry.access == FileAccess::kWorkingDirectory) return;
-    if (entry.access == FileAccess::kDeferredRemoval) {
+    if (entry.access == FileAccess::kWorkingDirectory) {
+      working_directory = path;
+    } else if (entry.access == FileAccess::kDeferredRemoval) {
       removals.push_back({entry.version.inode, path});
     } else if (entry.access == FileAccess::kListing) {
       listings.try_emplace(path, entry);
@@ -156,6 +172,8 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
       optional_paths.insert(NormalizePath(path));
     } else if (!IsHostFile(path)) {
       reads.try_emplace({path, entry.version.inode, entry.version.change_time_ns}, entry);
+      // grep(1) opens a directory as a file before it lists it, and skips it after an error.
+      if (IsInDirectory(working_directory, path)) listings.try_emplace(path, entry);
     }
   }));
   std::vector<OpenedFile> files;
