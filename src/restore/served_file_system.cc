@@ -102,12 +102,13 @@ class ServedFileSystem::Server {
   absl::Status Start(int device_fd, int init_socket_fd) {
     std::promise<bool> is_started;
     std::future<bool> result = is_started.get_future();
-    thread_ = std::thread([this, device_fd, init_socket_fd, is_started = std::move(is_started)]() mutable {
-      fuse_session* session = CreateSession(device_fd, init_socket_fd);
-      session_ = session;
-      is_started.set_value(session != nullptr);
-      if (session != nullptr) ServeRequests(session);
-    });
+    thread_ = std::thread(
+        [this, device_fd, init_socket_fd, is_started = std::move(is_started)]() mutable {
+          fuse_session* session = CreateSession(device_fd, init_socket_fd);
+          session_ = session;
+          is_started.set_value(session != nullptr);
+          if (session != nullptr) ServeRequests(session);
+        });
     return result.get() ? absl::OkStatus() : absl::InternalError("starting a FUSE session failed");
   }
 
@@ -129,7 +130,8 @@ class ServedFileSystem::Server {
                                                       .open = HandleOpen,
                                                       .read = HandleRead,
                                                       .opendir = HandleOpendir};
-    if (!stop_event_.IsValid() || !IsolateDescriptors({device_fd, init_socket_fd, stop_event_.Get()})) {
+    if (!stop_event_.IsValid() ||
+        !IsolateDescriptors({device_fd, init_socket_fd, stop_event_.Get()})) {
       return nullptr;
     }
     char program_name[] = "flockforkd";

@@ -35,8 +35,8 @@ TEST(ServedFileSystemTest, WaitsOnlyOnceForALostSource) {
       bytes.size());
   const auto source = std::make_shared<LostPageSource>();
   SocketPair sockets = GetValue(CreateProcessSocketPair());
-  const auto file_system = GetValue(
-      ServedFileSystem::Mount(descriptor, source, [](const absl::Status&) {}, sockets.local));
+  const auto file_system = GetValue(ServedFileSystem::Mount(
+      descriptor, source, [](const absl::Status&) {}, sockets.local));
   const UniqueFd file = GetValue(file_system->OpenFile(0));
   EXPECT_EQ(read(file.Get(), bytes.data(), bytes.size()), -1);
   EXPECT_EQ(source->read_count, 1);
