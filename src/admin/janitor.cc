@@ -152,7 +152,8 @@ void Janitor::UpdateRole() {
     ReplicaRepair repair(context_);
     RepeatDuty("replica repair", stop_token, [&] {
       absl::Status status = repair.RunPass(Clock::now(), stop_token, kRepairWaitTimeout);
-      if (absl::IsUnavailable(status)) has_repair_failed_ = true;
+      // A resignation would cancel the other copies, and a successor would start them again.
+      if (absl::IsUnavailable(status) && !repair.HasHealthyEvacuation()) has_repair_failed_ = true;
       return status;
     });
   });

@@ -83,10 +83,18 @@ absl::Status ReplicaRepair::RunPass(TimePoint now, const std::stop_token& stop_t
   for (auto& [host_name, evacuation] : evacuations_) {
     if (evacuation.outcome.valid() &&
         evacuation.outcome.wait_until(deadline) == std::future_status::ready) {
-      status.Update(evacuation.outcome.get());
+      const absl::Status outcome = evacuation.outcome.get();
+      evacuation.has_failed = !outcome.ok();
+      status.Update(outcome);
     }
   }
   return status;
+}
+
+bool ReplicaRepair::HasHealthyEvacuation() const {
+  return std::ranges::any_of(evacuations_, [](const auto& entry) {
+    return entry.second.outcome.valid() && !entry.second.has_failed;
+  });
 }
 
 absl::Status ReplicaRepair::StartEvacuations(TimePoint now, const std::stop_token& stop_token) {

@@ -37,6 +37,9 @@ class ReplicaRepair {
   absl::Status RunPass(TimePoint now, const std::stop_token& stop_token,
                        Duration wait_timeout = 1h);
 
+  // Whether a host is being evacuated whose previous evacuation, if any, has succeeded.
+  bool HasHealthyEvacuation() const;
+
  private:
   using MoveReason = ReplicaPlacement::MoveReason;
 
@@ -44,6 +47,7 @@ class ReplicaRepair {
     MoveReason reason = MoveReason::kLoss;
     TimePoint due_time;
     std::future<absl::Status> outcome;  // Valid while it runs.
+    bool has_failed = false;
   };
 
   absl::Status StartEvacuations(TimePoint now, const std::stop_token& stop_token);

@@ -443,6 +443,20 @@ def test_janitor_that_cannot_reach_the_target_of_a_repair_is_replaced(create_poo
     wait_until(lambda: text in pool.read_daemon_log("host0") + pool.read_daemon_log("host1"))
 
 
+def test_long_copy_finishes_although_another_repair_keeps_failing(create_pool):
+    pool = create_pool(5)
+    lost_hosts = get_replica_hosts(pool, run_python(pool, "cluster.commit_result(b'answer')"))
+    parent, source, target = sorted({f"host{index}" for index in range(5)} - {*lost_hosts})
+    pool.inject_fault(lost_hosts[0], "kill")
+    rules = ("tcp dport 7420 reject with tcp reset", "tcp sport 7420 drop")
+    pool.add_input_rules(lost_hosts[1], *rules)
+    source_code = "cluster.commit_result(os.urandom(100_000_000))"
+    fork_id = run_python(pool, source_code, f"--host={parent}", f"--clone-hosts={source}")
+    pool.set_link("all", link_mbit=20)  # The copy outlasts the term of a janitor that resigns.
+    pool.run_command("drain", source, timeout_seconds=200)
+    assert sorted(get_replica_hosts(pool, fork_id)) == [parent, target]
+
+
 def test_download_avoids_standard_descriptors_and_leaves_no_file_if_killed(create_pool, tmp_path):
     pool = create_pool(3)
     fork_id = run_fork(pool, 2, 1)
