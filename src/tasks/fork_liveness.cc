@@ -9,6 +9,9 @@ namespace {
 
 // A watch does not report that etcd is unreachable.
 constexpr Duration kQueuedReadInterval = 30s;
+// A fork that has its hosts outlasts its queue timeout, unless etcd fails for longer than a
+// failover.
+constexpr Duration kStoreFailoverTimeout = 5s;
 
 constexpr char kAllFinalMessage[] = "tasks remain, and every clone is final";
 
@@ -47,18 +50,23 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
   if (is_queued_ && Clock::now() < std::min(next_read_time_, queue_deadline_)) return true;
   watch_.reset();
   is_queued_ = false;
+  has_unconfirmed_timeout_ = false;
   absl::Status failure = MakeGuestError(EHOSTDOWN, kAllFinalMessage);
   for (const std::string& fork_id : fork_ids) {
     const absl::StatusOr<ForkState> state = forks_.ReadFork(fork_id, Clock::now() + 500ms);
     if (absl::IsNotFound(state.status())) continue;
-    if (!state.ok() && (has_started_ || Clock::now() < queue_deadline_)) return false;
+    if (!state.ok() && (has_started_ || Clock::now() < expiry_time_)) return false;
     if (!state.ok()) {
+      has_unconfirmed_timeout_ = true;
       return MakeGuestError(
           EAGAIN,
           "the queue timeout expired while etcd was unreachable; check it with `flockfork doctor`");
     }
     if (IsLaunching(state->record)) WatchQueuedFork(*state);
-    queue_deadline_ = GetQueueDeadline(state->record);
+    expiry_time_ = queue_deadline_ = GetQueueDeadline(state->record);
+    if (state->record.phase() == proto::ForkRecord::PREPARING && expiry_time_ != TimePoint::max()) {
+      expiry_time_ = std::max(expiry_time_, Clock::now()) + kStoreFailoverTimeout;
+    }
     if (MayRunClones(*state)) return true;
     const bool is_abandoned = state->record.kill_cause() == proto::ForkRecord::ABANDONED;
     failure = is_abandoned && resets_if_abandoned_

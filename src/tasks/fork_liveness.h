@@ -22,6 +22,8 @@ class ForkLiveness {
   // was queued, -EAGAIN if it was aborted for another reason or has outlasted its queue timeout,
   // or else -EHOSTDOWN.
   absl::StatusOr<bool> CheckForks(const std::set<std::string>& fork_ids);
+  // Whether the last check has reported a queue timeout without etcd. That fork may still start.
+  bool HasUnconfirmedTimeout() const { return has_unconfirmed_timeout_; }
   // A worker shows that the wait for hosts has ended, even if etcd is unreachable later.
   void NoteWorker() { has_started_ = true; }
 
@@ -32,10 +34,13 @@ class ForkLiveness {
   const bool resets_if_abandoned_;
   std::atomic<bool> is_queued_ = false;
   std::atomic<bool> has_started_ = false;
+  std::atomic<bool> has_unconfirmed_timeout_ = false;
   absl::Mutex mutex_;
   TimePoint next_read_time_ ABSL_GUARDED_BY(mutex_);  // While is_queued_.
   // When the last fork that was seen waiting for hosts gives up.
   TimePoint queue_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
+  // From when a failed read of etcd counts as that timeout.
+  TimePoint expiry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   std::unique_ptr<ForkWatch> watch_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -218,6 +218,10 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
       mutex_.Lock();
       if (is_done()) break;
       if (HasActiveWorker() || fork_ids != fork_ids_) continue;
+      if (!has_clone.ok() && liveness_.HasUnconfirmedTimeout()) {
+        SetEndReason(has_clone.status());
+        UpdateWorkers();
+      }
       FF_RETURN_IF_ERROR(has_clone.status());
       isolation_deadline_ = *has_clone || !workers_.empty()
                                 ? TimePoint::max()

@@ -1,8 +1,10 @@
 """Task jobs on a full pool: they wait, grow, and give idle hosts to other jobs."""
 
 import contextlib
+import errno
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -141,6 +143,30 @@ def test_queue_timeout_expires_without_etcd(pool):
     assert "is queued" in process.stderr.readline()
     pool.inject_fault("store0,store1", "kill")
     assert "TooFewHostsError" in process.communicate()[1]
+
+
+def test_pause_of_one_etcd_member_does_not_time_out_a_restoring_fork(create_pool, tmp_path):
+    pool = create_pool(2, link_mbit=100)
+    for store in ("store0", "store1", "store2"):
+        guest = pool.start_guest("slow_elastic_start", tmp_path / "output")
+        assert guest.stdout.readline() == "submitted\n"
+        time.sleep(1.4)
+        pool.inject_fault(store, "pause")
+        time.sleep(2.5)
+        pool.inject_fault(store, "resume")
+        assert guest.communicate()[0] == "1\n"
+
+
+def test_no_task_runs_after_a_queue_timeout_without_etcd(create_pool, tmp_path):
+    pool = create_pool(2, link_mbit=100)
+    guest = pool.start_guest("slow_elastic_start", tmp_path / "output")
+    assert guest.stdout.readline() == "submitted\n"
+    time.sleep(1)
+    pool.inject_fault("store0,store1,store2", "pause")
+    result = int(guest.stdout.readline())
+    pool.inject_fault("store0,store1,store2", "resume")
+    time.sleep(10)
+    assert (result, (tmp_path / "output").exists()) in [(-errno.EAGAIN, False), (1, True)]
 
 
 def test_job_waits_for_one_host_and_grows(pool, tmp_path):
