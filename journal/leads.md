@@ -75,8 +75,8 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | `samestat` fails for a file with a moved offset | Seen without a script |
 | `rdaemon` | An elastic restart whose only host keeps refusing may block large parents there | Not tried |
 | `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Fixed: [search_above_missing_working_directory_is_empty](bugs/search_above_missing_working_directory_is_empty.md) |
-| | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Seen once. Not fixed |
 | `restore` | A daemon that is killed during the one lookup in `ServedFileSystem::Mount` may never exit, because its own descriptor table then has `/dev/fuse` | By reading. Not tried |
+| `rfinal` | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Fixed: [python_map_removes_sqlite_dotfile_lock](bugs/python_map_removes_sqlite_dotfile_lock.md) |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

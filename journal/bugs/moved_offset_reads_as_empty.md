@@ -23,4 +23,14 @@ All three would also fail the items that use `pread` or `mmap` or seek first, wh
 
 **Open.** `lseek` on the descriptor itself, as by `os.lseek`, a new file object or a subprocess, still reports the offset
 (`moved_offset_is_reported_by_lseek.sh`). So does `seek(0, os.SEEK_CUR)` of a file that is open for writing too, because `flush` calls it.
-One fix is left to try: repeat the capture with a paused parent if an offset has moved.
+
+**Attempt, undone.** `pthread_atfork` handlers of `libflockfork` read the offset of each read-only file just before and after the system call. If both were
+equal, the child reopened the file there. Python's file objects still raised. On a machine with a load average above 100, `lseek` then reported 2**63 - 1 in 0 of 20 calls of `map`
+beside a thread that read every 0.5 ms, in 1 of 20 with reads of 1 MiB, and in 4 of 20 with a continuous reader; without the change, in all 60. Writable and locked files were not covered.
+
+A tester (a model), area `rmemory`, showed that this turned an error into a wrong answer. An item that continued a pysam file beside a reader thread silently skipped a block of
+340 records in 4 of 60 calls; without the change, all calls raise `OSError`. The offset was exact, but the absent thread held a block that it had read and not yet delivered.
+The same objection applies to any exact offset beside an absent reader thread.
+
+**Rejected**, by reasoning and without a build: a second capture with a paused parent. It gives such an exact offset. It also needs a second `fork(2)`, which is unsafe without the fork hooks
+and visible with them. Each parent with a reader thread would get the pause's known issues, `child_hook_waits_for_paused_thread` among them.

@@ -19,7 +19,7 @@ from ._extension_files import ExtensionFiles
 from ._fork_hooks import unfreeze_objects
 from ._instance_search import find_instances, list_subclasses
 from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
-from ._library_buffers import is_file_type, is_output_file
+from ._library_buffers import find_dotfile_vfs, is_file_type, is_output_file
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {
@@ -122,6 +122,7 @@ class InheritedFiles:
         self._text_files = select_open_files(io.TextIOWrapper)
         self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
         self._connections = _select_instances(files, *connection_types)
+        self._dotfile_vfs = find_dotfile_vfs(self._connections)
         known_ids = set(map(id, (*self._buffers, *self._text_files, sys.stdout, sys.stderr)))
         self._other_outputs = [
             file for file in files if id(file) not in known_ids and is_output_file(file)
@@ -186,7 +187,7 @@ class InheritedFiles:
                     self._writers.append(file)
         self.extension_files.detach_files()
         self._library_buffers = LibraryBuffers(
-            self._other_outputs, self._connections, self._cpp_buffers
+            self._other_outputs, self._connections, self._cpp_buffers, self._dotfile_vfs
         )
 
     def flush_files(self) -> None:

@@ -149,16 +149,74 @@ def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
             yield os.fsdecode(name), path
 
 
-def _protect_transaction(connection: Any, protected: list[tuple[Any, str]]) -> None:
-    """Any end of the parent's transaction in a clone would delete the parent's journal."""
-    if not connection.in_transaction:
-        return
+def _is_locked_by_absent_thread(connection: Any) -> bool:
     sqlite, handle = _get_sqlite_handle(connection)
     sqlite.sqlite3_db_mutex.restype = ctypes.c_void_p
     mutex = ctypes.c_void_p(sqlite.sqlite3_db_mutex(handle))
     if sqlite.sqlite3_mutex_try(mutex) != 0:
-        return  # An absent thread holds it.
+        return True
     sqlite.sqlite3_mutex_leave(mutex)
+    return False
+
+
+class _SqliteUnixFile(ctypes.Structure):
+    """The first members of unixFile in SQLite's os_unix.c."""
+
+    _fields_ = [
+        ("methods", ctypes.c_void_p),
+        ("vfs", ctypes.c_void_p),
+        ("inode", ctypes.c_void_p),
+        ("fd", ctypes.c_int),
+        ("lock_level", ctypes.c_ubyte),
+        ("flags", ctypes.c_ushort),
+        ("last_errno", ctypes.c_int),
+        ("lock_path", ctypes.c_void_p),
+    ]
+
+
+def find_dotfile_vfs(connections: list[Any]) -> int | None:
+    """In the parent, because the search takes a mutex that an absent thread could hold."""
+    with _ignore_errors:
+        sqlite, _ = _get_sqlite_handle(connections[0])
+        sqlite.sqlite3_vfs_find.restype = ctypes.c_void_p
+        return int(sqlite.sqlite3_vfs_find(b"unix-dotfile"))
+    return None
+
+
+def _list_schema_names(connection: Any) -> Iterator[bytes]:
+    """Executes no statement, which would call the program's callbacks."""
+    yield b"main"
+    sqlite, handle = _get_sqlite_handle(connection)
+    if hasattr(sqlite, "sqlite3_db_name"):  # Since SQLite 3.39.
+        sqlite.sqlite3_db_name.restype = ctypes.c_char_p
+        index = 1
+        while (name := sqlite.sqlite3_db_name(handle, index)) is not None:
+            yield name
+            index += 1
+
+
+def _protect_dotfile_locks(connection: Any, dotfile_vfs: int | None) -> None:
+    """The lock of this VFS is a directory, which an unlock in a clone would remove."""
+    sqlite, handle = _get_sqlite_handle(connection)
+    if dotfile_vfs is None or not handle or _is_locked_by_absent_thread(connection):
+        return
+    sqlite.sqlite3_db_filename.restype = ctypes.c_void_p
+    sqlite.sqlite3_database_file_object.restype = ctypes.POINTER(_SqliteUnixFile)
+    for schema in _list_schema_names(connection):
+        filename = sqlite.sqlite3_db_filename(handle, schema)
+        if not filename or not (path := ctypes.string_at(filename)):
+            continue
+        file = sqlite.sqlite3_database_file_object(ctypes.c_void_p(filename)).contents
+        is_locked = file.methods and file.vfs == dotfile_vfs and file.lock_level != 0
+        if is_locked and ctypes.string_at(file.lock_path) == path + b".lock":
+            ctypes.memset(file.lock_path, 0, 1)  # SQLite ignores the ENOENT of the empty path.
+
+
+def _protect_transaction(connection: Any, protected: list[tuple[Any, str]]) -> None:
+    """Any end of the parent's transaction in a clone would delete the parent's journal."""
+    if not connection.in_transaction or _is_locked_by_absent_thread(connection):
+        return
+    sqlite, handle = _get_sqlite_handle(connection)
     for name, path in list(_list_written_databases(connection)):
         protected.append((connection, path))
         # A read would write dirty pages. 0 has no effect within a transaction.
@@ -178,13 +236,19 @@ class LibraryBuffers:
     """Created in a clone, before its first task."""
 
     def __init__(
-        self, files: list[Any], connections: list[Any], cpp_buffers: dict[int, int]
+        self,
+        files: list[Any],
+        connections: list[Any],
+        cpp_buffers: dict[int, int],
+        dotfile_vfs: int | None,
     ) -> None:
         self._cpp_buffers = cpp_buffers
         self._file_states = [(file, _read_file_state(file)) for file in files]
         self._change_counts = []
         self._transactions: list[tuple[Any, str]] = []
         for connection in connections:
+            with _ignore_errors:
+                _protect_dotfile_locks(connection, dotfile_vfs)
             with _ignore_errors:  # It is closed.
                 self._change_counts.append((connection, connection.total_changes))
                 _protect_transaction(connection, self._transactions)

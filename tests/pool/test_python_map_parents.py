@@ -545,6 +545,32 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
     """)
 
 
+@pytest.mark.parametrize("schema", ["main", "attached"])
+@pytest.mark.parametrize("statement", ["insert into {}.t values (3)", "select * from {}.t"])
+def test_items_leave_the_dotfile_lock_of_sqlite_intact(run_script, schema, statement):
+    run_script(f"""
+        import contextlib, sqlite3
+        database = sqlite3.connect("file:main?vfs=unix-dotfile", uri=True)
+        database.execute("attach 'file:attached?vfs=unix-dotfile' as attached")
+        database.execute("create table {schema}.t as values (1), (2)")
+        def read_first_row(_):
+            return database.execute("select * from {schema}.t").fetchone()
+        assert map_items(read_first_row, [0]) == [(1,)] and not os.path.exists("{schema}.lock")
+        cursor = database.execute({statement.format(schema)!r})
+        assert map_items(read_first_row, [0]) == [(1,)]
+        def release_lock(method):
+            cursor.close()
+            method()
+        for method in (database.rollback, database.close):
+            with contextlib.suppress(OSError):  # A task that ends a write transaction fails.
+                map_items(release_lock, [method])
+            assert os.path.isdir("{schema}.lock")
+        cursor.close()
+        database.commit()
+        assert not os.path.exists("{schema}.lock")
+    """)
+
+
 def test_threads_can_commit_beside_an_open_sqlite_transaction(run_script):
     run_script("""
         import concurrent.futures, signal, sqlite3, tempfile
