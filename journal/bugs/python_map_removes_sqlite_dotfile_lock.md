@@ -7,10 +7,10 @@ transaction. Another process could then write. An open cursor of the parent was 
 
 **Cause.** That VFS locks with `mkdir` and unlocks with `rmdir`. The clone's memory says that it holds the lock.
 
-**Fix.** For each database that is locked at the fork instant, a clone empties the lock's path in its own memory. The path is a private member of SQLite's `unixFile`,
-so the clone first checks the VFS and that the string is the database's path with `.lock`. An unlocked database is unchanged, and items lock it as usual.
+**Fix.** For each database that is locked at the fork instant, the captured child empties the lock's path in its own memory. The path is a private member of SQLite's `unixFile`,
+so the child first checks the VFS and that the string is the database's path with `.lock`. An unlocked database is unchanged, and items lock it as usual.
 
-**Cost.** A few calls into SQLite for each connection, in each clone.
+**Cost.** A few calls into SQLite for each connection, in each fork.
 
 **Test.** `test_items_leave_the_dotfile_lock_of_sqlite_intact` failed on the old code in its four cases.
 

@@ -19,7 +19,9 @@ from ._extension_files import ExtensionFiles
 from ._fork_hooks import unfreeze_objects
 from ._instance_search import find_instances, list_subclasses
 from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
-from ._library_buffers import find_dotfile_vfs, is_file_type, is_output_file
+from ._library_buffers import is_file_type, is_output_file
+from ._sqlite_files import SqliteFiles
+from ._sqlite_transactions import SqliteTransactions
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {
@@ -122,7 +124,7 @@ class InheritedFiles:
         self._text_files = select_open_files(io.TextIOWrapper)
         self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
         self._connections = _select_instances(files, *connection_types)
-        self._dotfile_vfs = find_dotfile_vfs(self._connections)
+        self._sqlite_files: SqliteFiles | None = None
         known_ids = set(map(id, (*self._buffers, *self._text_files, sys.stdout, sys.stderr)))
         self._other_outputs = [
             file for file in files if id(file) not in known_ids and is_output_file(file)
@@ -133,6 +135,11 @@ class InheritedFiles:
             with _ignore_errors:
                 if isinstance(getattr(file, "buffer", file), io.BufferedRandom):
                     file.flush()  # So that the clones can read those bytes.
+
+    def isolate_databases(self) -> None:
+        """In the child that the daemon captures. A later fork inherits the first child's state."""
+        if self._sqlite_files is None:
+            self._sqlite_files = SqliteFiles(self._connections)
 
     def find_native_buffers(self) -> None:
         """In the child that the daemon captures, where no other thread can close a stream."""
@@ -186,9 +193,10 @@ class InheritedFiles:
                 elif file.writable():
                     self._writers.append(file)
         self.extension_files.detach_files()
-        self._library_buffers = LibraryBuffers(
-            self._other_outputs, self._connections, self._cpp_buffers, self._dotfile_vfs
-        )
+        self._library_buffers = LibraryBuffers(self._other_outputs, self._cpp_buffers)
+        assert self._sqlite_files is not None
+        self._sqlite_files.hide_later_journals()
+        self._sqlite_transactions = SqliteTransactions(self._connections)
 
     def flush_files(self) -> None:
         """Raises OSError if this clone has written to a file whose descriptor is detached."""
@@ -202,3 +210,10 @@ class InheritedFiles:
                 raise create_write_error(getattr(file, "name", None)) from error
         self.extension_files.check_unwritten()
         self._library_buffers.check_unwritten()
+        self._sqlite_transactions.check_unwritten()
+
+    def check_databases(self) -> None:
+        """Raises OSError if this clone may have read inconsistent files of a database."""
+        assert self._sqlite_files is not None
+        self._sqlite_files.check_unchanged()
+        self._sqlite_transactions.check_active()

@@ -12,7 +12,6 @@ import fcntl
 import io
 import os
 import socket
-import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -31,7 +30,6 @@ _has_error = _StreamFunction(("ferror", _C_LIBRARY))
 _purge_stream = _StreamFunction(("__fpurge", _C_LIBRARY))
 _flush_stream = _StreamFunction(("fflush", _C_LIBRARY))
 _MAX_WRAPPER_DEPTH = 4
-_SQLITE_TXN_WRITE = 2
 _DESCRIPTOR_OWNER_TYPES = (
     io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper, socket.SocketIO
 )
@@ -127,131 +125,12 @@ def find_cpp_buffers() -> dict[int, int]:
     return find_stream_buffers(streams)
 
 
-def _get_sqlite_handle(connection: Any) -> tuple[ctypes.CDLL, ctypes.c_void_p]:
-    sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
-    return sqlite, ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
-
-
-def _has_write_transaction(connection: Any, schema: bytes) -> bool:
-    with _ignore_errors:  # The function needs SQLite 3.34.
-        sqlite, handle = _get_sqlite_handle(connection)
-        return bool(sqlite.sqlite3_txn_state(handle, schema) == _SQLITE_TXN_WRITE)
-    return bool(connection.in_transaction)
-
-
-def _list_written_databases(connection: Any) -> Iterator[tuple[str, str]]:
-    """Yields names and paths. Temporary tables and databases in memory belong to the clone."""
-    cursor = connection.cursor()
-    cursor.row_factory = None
-    for _, name, path in cursor.execute("PRAGMA database_list").fetchall():
-        schema = os.fsencode(name)
-        if path and schema != b"temp" and _has_write_transaction(connection, schema):
-            yield os.fsdecode(name), path
-
-
-def _is_locked_by_absent_thread(connection: Any) -> bool:
-    sqlite, handle = _get_sqlite_handle(connection)
-    sqlite.sqlite3_db_mutex.restype = ctypes.c_void_p
-    mutex = ctypes.c_void_p(sqlite.sqlite3_db_mutex(handle))
-    if sqlite.sqlite3_mutex_try(mutex) != 0:
-        return True
-    sqlite.sqlite3_mutex_leave(mutex)
-    return False
-
-
-class _SqliteUnixFile(ctypes.Structure):
-    """The first members of unixFile in SQLite's os_unix.c."""
-
-    _fields_ = [
-        ("methods", ctypes.c_void_p),
-        ("vfs", ctypes.c_void_p),
-        ("inode", ctypes.c_void_p),
-        ("fd", ctypes.c_int),
-        ("lock_level", ctypes.c_ubyte),
-        ("flags", ctypes.c_ushort),
-        ("last_errno", ctypes.c_int),
-        ("lock_path", ctypes.c_void_p),
-    ]
-
-
-def find_dotfile_vfs(connections: list[Any]) -> int | None:
-    """In the parent, because the search takes a mutex that an absent thread could hold."""
-    with _ignore_errors:
-        sqlite, _ = _get_sqlite_handle(connections[0])
-        sqlite.sqlite3_vfs_find.restype = ctypes.c_void_p
-        return int(sqlite.sqlite3_vfs_find(b"unix-dotfile"))
-    return None
-
-
-def _list_schema_names(connection: Any) -> Iterator[bytes]:
-    """Executes no statement, which would call the program's callbacks."""
-    yield b"main"
-    sqlite, handle = _get_sqlite_handle(connection)
-    if hasattr(sqlite, "sqlite3_db_name"):  # Since SQLite 3.39.
-        sqlite.sqlite3_db_name.restype = ctypes.c_char_p
-        index = 1
-        while (name := sqlite.sqlite3_db_name(handle, index)) is not None:
-            yield name
-            index += 1
-
-
-def _protect_dotfile_locks(connection: Any, dotfile_vfs: int | None) -> None:
-    """The lock of this VFS is a directory, which an unlock in a clone would remove."""
-    sqlite, handle = _get_sqlite_handle(connection)
-    if dotfile_vfs is None or not handle or _is_locked_by_absent_thread(connection):
-        return
-    sqlite.sqlite3_db_filename.restype = ctypes.c_void_p
-    sqlite.sqlite3_database_file_object.restype = ctypes.POINTER(_SqliteUnixFile)
-    for schema in _list_schema_names(connection):
-        filename = sqlite.sqlite3_db_filename(handle, schema)
-        if not filename or not (path := ctypes.string_at(filename)):
-            continue
-        file = sqlite.sqlite3_database_file_object(ctypes.c_void_p(filename)).contents
-        is_locked = file.methods and file.vfs == dotfile_vfs and file.lock_level != 0
-        if is_locked and ctypes.string_at(file.lock_path) == path + b".lock":
-            ctypes.memset(file.lock_path, 0, 1)  # SQLite ignores the ENOENT of the empty path.
-
-
-def _protect_transaction(connection: Any, protected: list[tuple[Any, str]]) -> None:
-    """Any end of the parent's transaction in a clone would delete the parent's journal."""
-    if not connection.in_transaction or _is_locked_by_absent_thread(connection):
-        return
-    sqlite, handle = _get_sqlite_handle(connection)
-    for name, path in list(_list_written_databases(connection)):
-        protected.append((connection, path))
-        # A read would write dirty pages. 0 has no effect within a transaction.
-        schema = name.replace('"', '""')
-        connection.execute(f'PRAGMA "{schema}".cache_spill={(1 << 31) - 1}')
-        connection.execute("PRAGMA query_only=1")
-        sqlite.sqlite3_db_filename.restype = ctypes.c_void_p
-        filename = ctypes.c_void_p(sqlite.sqlite3_db_filename(handle, os.fsencode(name)))
-        for get_path in (sqlite.sqlite3_filename_journal, sqlite.sqlite3_filename_wal):
-            get_path.restype = ctypes.c_void_p
-            if address := get_path(filename):
-                # The pager's own string. With a final slash, it names no file.
-                ctypes.memset(address + len(ctypes.string_at(address)) - 1, ord("/"), 1)
-
-
 class LibraryBuffers:
     """Created in a clone, before its first task."""
 
-    def __init__(
-        self,
-        files: list[Any],
-        connections: list[Any],
-        cpp_buffers: dict[int, int],
-        dotfile_vfs: int | None,
-    ) -> None:
+    def __init__(self, files: list[Any], cpp_buffers: dict[int, int]) -> None:
         self._cpp_buffers = cpp_buffers
         self._file_states = [(file, _read_file_state(file)) for file in files]
-        self._change_counts = []
-        self._transactions: list[tuple[Any, str]] = []
-        for connection in connections:
-            with _ignore_errors:
-                _protect_dotfile_locks(connection, dotfile_vfs)
-            with _ignore_errors:  # It is closed.
-                self._change_counts.append((connection, connection.total_changes))
-                _protect_transaction(connection, self._transactions)
         self._stream_states = {}
         for stream, fd in _list_c_streams():
             if _is_log(fd) or not _is_stream_readable(stream):
@@ -268,20 +147,6 @@ class LibraryBuffers:
         for file, state in self._file_states:
             if not state <= _read_file_state(file):
                 raise create_write_error(getattr(file, "name", file))
-        for connection, change_count in self._change_counts:
-            path = ""
-            with _ignore_errors:
-                # Only an item's change shows that no absent thread has locked the connection.
-                if connection.total_changes != change_count:
-                    _, path = next(_list_written_databases(connection), ("", ""))
-            if path:
-                raise create_write_error(path)
-        for connection, path in self._transactions:
-            has_ended = False  # A rollback cannot restore the file, so later reads would be torn.
-            with _ignore_errors:
-                has_ended = not any(_list_written_databases(connection))
-            if has_ended:
-                raise create_write_error(path)
         for stream, fd in _list_c_streams() if self._stream_states else ():
             if (expected := self._stream_states.get((stream, fd))) is None:
                 continue

@@ -149,6 +149,7 @@ class MapJob:
         """Returns only in the parent."""
 
         def prepare_child() -> None:
+            self._worker.files.isolate_databases()
             retain_child()
             self._worker.files.find_native_buffers()
 

@@ -58,6 +58,10 @@ class Worker:
         except OSError as error:
             if failure is None:
                 values, failure = [], describe_failure(indices.start, error)
+        try:
+            self.files.check_databases()
+        except OSError as error:  # It also invalidates the values before a failed item.
+            values, failure = [], describe_failure(indices.start, error)
         return _pickle_task(indices, values, failure, self.output.take_calls())
 
 

@@ -17,6 +17,29 @@ map_items = functools.partial(flockfork.map, clone_count=2, queue_timeout=60, ti
 def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 """
+# Has the indentation of the scripts that follow it.
+SQLITE_TABLES = """
+        import contextlib, sqlite3, tempfile
+        with contextlib.closing(sqlite3.connect("database")) as database:
+            database.executescript('''pragma journal_mode={mode};
+                create table settings as select 'old' as value;
+                create table progress as select 'none' as value''')
+        database = sqlite3.connect("database", isolation_level=None, check_same_thread=False)
+        database.execute("pragma journal_mode={mode}")
+        def read_setting(connection):
+            return connection.execute("select value from settings").fetchall()[0][0]
+        def restart_wal(connection):
+            assert connection.execute("pragma wal_checkpoint(restart)").fetchall()[0][0] == 0
+            connection.execute("update progress set value = 'done'")
+        @contextlib.contextmanager
+        def start_item(function):  # A clone calls the function after the end of the block.
+            def call_function(directory):
+                while os.path.exists(directory):
+                    time.sleep(0.01)
+                return function()
+            with tempfile.TemporaryDirectory(dir=".") as directory:
+                yield flockfork.imap(call_function, [directory], 1, queue_timeout=60, timeout=60)
+"""
 # The item starts the transaction, which needs neither a lock nor a journal file.
 SQLITE_WRITE = (
     "file.executescript('pragma locking_mode=exclusive; pragma journal_mode=memory');"
@@ -537,11 +560,118 @@ def test_items_leave_an_open_sqlite_transaction_intact(run_script):
             for query in (*writes, "commit", "rollback"):
                 with raises((sqlite3.DatabaseError, OSError)):
                     map_items(execute_query, [query])
-            assert map_items(lambda _: database.close(), [0]) == [None]
+            with raises(OSError, match="cannot write to the parent's file"):
+                map_items(lambda _: database.close(), [0])
             database.set_authorizer(lambda action, *_: 2 * (action == sqlite3.SQLITE_READ))
             assert map_items(execute_query, ["select n from t limit 1"]) == [[(None,)]]
             database.commit()
             assert execute_query("select count(*) from t") == [(30_000,)]
+    """)
+
+
+@pytest.mark.parametrize("last_statement", ["database.close()", "1 / 0"])
+def test_read_after_the_rollback_of_an_sqlite_transaction_fails(run_script, last_statement):
+    run_script(f"""
+        import contextlib, sqlite3
+        database = sqlite3.connect("database")
+        database.execute("create table t(n, padding)")
+        database.executemany("insert into t values (1, ?)", [("x" * 200,)] * 30_000)
+        database.commit()
+        database.execute("update t set n = 2")
+        def read_sum(index):
+            if index == 1001:
+                {last_statement}
+            elif index == 1000:
+                with contextlib.suppress(sqlite3.Error):
+                    database.rollback()
+                return database.execute("select sum(n) from t").fetchone()
+        with raises(OSError, match="cannot write to the parent's file"):
+            for value in flockfork.imap(read_sum, range(2048), 1):  # Both are in one task.
+                assert value is None
+    """)
+
+
+@pytest.mark.parametrize("is_busy", [False, True], ids=["idle", "busy"])
+def test_own_sqlite_connection_reads_a_restarted_wal(run_script, is_busy):
+    run_script(SQLITE_TABLES.format(mode="wal") + f"""
+        database.execute("update settings set value = 'new'")
+        if {is_busy}:  # An absent thread holds the mutex of the connection.
+            has_started, is_released = threading.Event(), threading.Event()
+            database.create_function("block", 0, lambda: has_started.set() or is_released.wait())
+            thread = threading.Thread(target=database.execute, args=["select block()"], daemon=True)
+            thread.start()
+            has_started.wait()
+        def read_settings():
+            own_value = read_setting(sqlite3.connect("database"))
+            return own_value, "new" if {is_busy} else read_setting(database)
+        with start_item(read_settings) as values:
+            if {is_busy}:
+                is_released.set()
+                thread.join()
+            restart_wal(database)
+        assert next(values) == ("new", "new")
+    """)
+
+
+@pytest.mark.parametrize("has_wal_index", [False, True])
+def test_sqlite_connection_without_an_open_wal_detects_a_change(run_script, has_wal_index):
+    run_script(SQLITE_TABLES.format(mode="wal") + f"""
+        database.execute("update settings set value = 'new'")
+        if not {has_wal_index}:
+            database.close()
+        unused = sqlite3.connect("database", isolation_level=None)
+        assert map_items(read_setting, [unused] * 4) == ["new"] * 4
+        with (
+            start_item(lambda: read_setting(unused)) as inherited_values,
+            start_item(lambda: read_setting(sqlite3.connect("database"))) as own_values,
+        ):
+            unused.execute("update settings set value = 'newest'")
+            restart_wal(unused)
+        assert next(own_values) == "newest"
+        with raises(OSError, match="has changed since the call"):
+            next(inherited_values)
+    """)
+
+
+@pytest.mark.parametrize("mode", ["delete", "truncate", "persist"])
+def test_sqlite_connection_ignores_the_journal_of_a_later_transaction(run_script, mode):
+    run_script(SQLITE_TABLES.format(mode=mode) + """
+        with start_item(lambda: read_setting(database)) as values:
+            database.executescript("pragma synchronous=off; begin; update settings set value = 1")
+        assert next(values) == "old"
+        database.commit()
+        assert read_setting(database) == 1
+    """)
+
+
+def test_own_sqlite_connection_takes_its_own_lock(run_script):
+    run_script(SQLITE_TABLES.format(mode="delete") + """
+        cursor = database.execute("select * from settings, sqlite_master")
+        with start_item(lambda: read_setting(sqlite3.connect("database", timeout=0))) as values:
+            cursor.close()
+            database.execute("begin exclusive")
+        with raises(sqlite3.OperationalError, match="locked"):
+            next(values)
+    """)
+
+
+def test_sqlite_connection_does_not_read_a_partial_transaction(run_script):
+    run_script(SQLITE_TABLES.format(mode="delete") + """
+        def crash_in_transaction():
+            writer = sqlite3.connect("database")
+            writer.execute("update settings set value = 'uncommitted'")
+            writer.executemany("insert into progress values (?)", [("x" * 200,)] * 30_000)
+            os._exit(0)
+        process = multiprocessing.get_context("fork").Process(target=crash_in_transaction)
+        process.start()
+        process.join()
+        with raises(sqlite3.OperationalError):
+            map_items(read_setting, [database])
+        with start_item(lambda: read_setting(database)) as values:
+            assert read_setting(database) == "old" and not os.path.exists("database-journal")
+        with raises(sqlite3.OperationalError):
+            next(values)
+        assert map_items(read_setting, [database]) == ["old"]
     """)
 
 

@@ -1,0 +1,26 @@
+# An item read another table's rows from a WAL database
+
+Found by a tester (a model), area `clients`.
+
+**Symptom.** The parent had a WAL database open and committed while it iterated over `imap`. About 970 of 2,000 items, each with its own connection, got a row of
+another table without an error.
+
+**Cause.** SQLite shares locks and the WAL index among a process's connections to one inode. The new connection used the index of the fork instant with the current
+WAL, which the parent had restarted. Tests showed three more forms of that mixture:
+
+- A new connection took no lock if the parent had a read lock at the fork instant, and read beside an exclusive transaction.
+- A connection of the parent that had run no query opened the current WAL beside its copy of the database.
+- The copy of a database held another process's partial transaction, which an item read once the journal was gone.
+
+**Fix.** The captured child clears the device and inode numbers in SQLite's `unixInodeInfo`, after comparing them with `fstat`. A new connection then is like that of another
+process. A task that has used or closed a connection without an open WAL fails with `ESTALE` if the database's size or modification time has changed; so does a change of the WAL
+if another connection had its index open. A connection to a database with another process's active journal gets an invalid descriptor.
+
+**Cost.** A few calls for each connection in each fork, and one or two `stat` calls per task for a connection without an open WAL; the time was not measured. Both errors can replace right rows, as on a
+host whose own copy of the database has another modification time. An item's own connection can now delay the parent's commit or checkpoint.
+
+**Tests.** `test_own_sqlite_connection_reads_a_restarted_wal`, `test_own_sqlite_connection_takes_its_own_lock`, `test_sqlite_connection_without_an_open_wal_detects_a_change` and
+`test_sqlite_connection_does_not_read_a_partial_transaction` failed on the old code.
+
+**Limits.** Only connections of the module `sqlite3` are covered, except one that another thread is closing, or with Python 3.10 using. A transaction that another process starts between
+the child's check and the capture is not detected. WAL mode across machines is unsupported by SQLite, and was not tested.
