@@ -10,17 +10,18 @@ WAL, which the parent had restarted. Tests showed three more forms of that mixtu
 
 - A new connection took no lock if the parent had a read lock at the fork instant, and read beside an exclusive transaction.
 - A connection of the parent that had run no query opened the current WAL beside its copy of the database.
-- The copy of a database held another process's partial transaction, which an item read once the journal was gone.
+- The copy of a database held another process's partial transaction, which an item read once the journal was gone: in 29 of 60 calls beside a continuous writer.
 
 **Fix.** The captured child clears the device and inode numbers in SQLite's `unixInodeInfo`, after comparing them with `fstat`. A new connection then is like that of another
 process. A task that has used or closed a connection without an open WAL fails with `ESTALE` if the database's size or modification time has changed; so does a change of the WAL
-if another connection had its index open. A connection to a database with another process's active journal gets an invalid descriptor.
+if another connection had its index open. A connection to a database with another process's active journal gets an invalid descriptor. That alone left 19 of 60 torn reads, so the same applies
+if the copy's size or modification time differs from what the child saw.
 
-**Cost.** A few calls for each connection in each fork, and one or two `stat` calls per task for a connection without an open WAL; the time was not measured. Both errors can replace right rows, as on a
+**Cost.** A few calls for each connection in each fork, and one or two `stat` calls per task for a connection without an open WAL; the time was not measured. These errors can replace right rows, as on a
 host whose own copy of the database has another modification time. An item's own connection can now delay the parent's commit or checkpoint.
 
-**Tests.** `test_own_sqlite_connection_reads_a_restarted_wal`, `test_own_sqlite_connection_takes_its_own_lock`, `test_sqlite_connection_without_an_open_wal_detects_a_change` and
-`test_sqlite_connection_does_not_read_a_partial_transaction` failed on the old code.
+**Tests.** `test_own_sqlite_connection_reads_a_restarted_wal`, `test_own_sqlite_connection_takes_its_own_lock`, `test_sqlite_connection_without_an_open_wal_detects_a_change`,
+`test_sqlite_connection_does_not_read_a_partial_transaction` and `test_sqlite_connection_does_not_read_a_write_during_the_capture` failed on the old code.
 
-**Limits.** Only connections of the module `sqlite3` are covered, except one that another thread is closing, or with Python 3.10 using. A transaction that another process starts between
-the child's check and the capture is not detected. WAL mode across machines is unsupported by SQLite, and was not tested.
+**Limits.** Only connections of the module `sqlite3` are covered, except one that another thread is closing, or with Python 3.10 using. A write during the capture that changes
+neither the size nor the timestamp is not detected. WAL mode across machines is unsupported by SQLite, and was not tested.

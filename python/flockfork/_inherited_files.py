@@ -195,7 +195,7 @@ class InheritedFiles:
         self.extension_files.detach_files()
         self._library_buffers = LibraryBuffers(self._other_outputs, self._cpp_buffers)
         assert self._sqlite_files is not None
-        self._sqlite_files.hide_later_journals()
+        self._sqlite_files.validate_copies()
         self._sqlite_transactions = SqliteTransactions(self._connections)
 
     def flush_files(self) -> None:

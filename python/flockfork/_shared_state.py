@@ -133,6 +133,8 @@ class SharedState:
             with contextlib.suppress(OSError), open(os.memfd_create("flockfork"), "wb") as copy:
                 copied_bytes = copy.write(os.pread(fd, size, 0))
                 copy.flush()
+                status = os.fstat(fd)
+                os.utime(copy.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
                 name, version = self._read_descriptor_version(fd, _list_tmpfs_devices())
                 if copied_bytes == size and version == self._versions[name]:
                     _reopen_file(fd, copy.fileno(), os.O_RDONLY)

@@ -201,12 +201,16 @@ class SqliteFiles:
                 versions[path + b"-wal"] = _read_version(path + b"-wal")
             self._unopened_wals.append((database, versions))
 
-    def hide_later_journals(self) -> None:
-        """In a clone, whose copy of a committed database needs no journal."""
+    def validate_copies(self) -> None:
+        """In a clone. The copy of a committed database needs no journal."""
         for database, version in self._committed_databases:
             with _ignore_errors:
-                if (file := _find_file(database)) and _read_version(file.fd) == version:
+                if (file := _find_file(database)) is None:
+                    continue
+                if _read_version(file.fd) == version:
                     hide_journals(database.connection, database.schema)
+                else:
+                    file.fd = -1  # Fails each read, because the copy may be of a partial write.
 
     def check_unchanged(self) -> None:
         """Raises OSError if this clone may have read a WAL that does not match its copies."""

@@ -675,6 +675,35 @@ def test_sqlite_connection_does_not_read_a_partial_transaction(run_script):
     """)
 
 
+def test_sqlite_connection_does_not_read_a_write_during_the_capture(run_script):
+    run_script(SQLITE_TABLES.format(mode="delete") + """
+        import subprocess
+        from flockfork._inherited_files import InheritedFiles
+        find_native_buffers = InheritedFiles.find_native_buffers
+        def write_before_capture(files):  # The last step of the captured child.
+            find_native_buffers(files)
+            subprocess.run([sys.executable, "-c", '''if True:
+                import os, sqlite3
+                writer = sqlite3.connect("database")
+                writer.execute("update settings set value = 'uncommitted'")
+                writer.executemany("insert into progress values (?)", [("x" * 200,)] * 30_000)
+                os._exit(0)'''], check=True)
+        InheritedFiles.find_native_buffers = write_before_capture
+        with start_item(lambda: read_setting(database)) as values:
+            assert os.path.exists("database-journal") and read_setting(database) == "old"
+        with raises(sqlite3.OperationalError):
+            next(values)
+    """)
+
+
+def test_nested_map_reads_the_sqlite_database_of_the_first_fork(run_script):
+    run_script(SQLITE_TABLES.format(mode="delete") + """
+        with start_item(lambda: map_items(read_setting, [database])) as values:
+            database.executescript("pragma synchronous=off; begin; update settings set value = 1")
+        assert next(values) == ["old"]
+    """)
+
+
 @pytest.mark.parametrize("schema", ["main", "attached"])
 @pytest.mark.parametrize("statement", ["insert into {}.t values (3)", "select * from {}.t"])
 def test_items_leave_the_dotfile_lock_of_sqlite_intact(run_script, schema, statement):
