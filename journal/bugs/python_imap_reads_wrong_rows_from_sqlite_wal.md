@@ -23,5 +23,5 @@ host whose own copy of the database has another modification time. An item's own
 **Tests.** `test_own_sqlite_connection_reads_a_restarted_wal`, `test_own_sqlite_connection_takes_its_own_lock`, `test_sqlite_connection_without_an_open_wal_detects_a_change`,
 `test_sqlite_connection_does_not_read_a_partial_transaction` and `test_sqlite_connection_does_not_read_a_write_during_the_capture` failed on the old code.
 
-**Limits.** Only connections of the module `sqlite3` are covered, except one that another thread is closing, or with Python 3.10 using. A write that starts
-[during the copy](python_map_reads_sqlite_write_during_copy.md) is not detected. WAL mode across machines is unsupported by SQLite, and was not tested.
+**Limits.** Only connections of the module `sqlite3` are covered, except one that another thread is closing, or with Python 3.10 using. A write
+[during the capture](python_map_reads_sqlite_write_during_copy.md) that changes neither the size nor the timestamp is not detected. WAL mode across machines is unsupported by SQLite, and was not tested.

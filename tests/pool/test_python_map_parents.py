@@ -696,6 +696,36 @@ def test_sqlite_connection_does_not_read_a_write_during_the_capture(run_script):
     """)
 
 
+def test_sqlite_connection_reads_no_torn_rows_beside_a_writer(run_script):
+    run_script("""
+        import contextlib, sqlite3, subprocess
+        database = sqlite3.connect("database")
+        database.execute("create table t(n, padding)")
+        database.executemany("insert into t values (1, ?)", [("x" * 200,)] * 3000)
+        database.commit()
+        def count_values(_):
+            return database.execute("select count(distinct n) from t").fetchone()[0]
+        writer = subprocess.Popen([sys.executable, "-c", '''if True:
+            import sqlite3, time
+            database = sqlite3.connect("database")
+            database.executescript("pragma cache_size=5; pragma synchronous=off")
+            while True:
+                database.execute("update t set n = n + 1")
+                time.sleep(0.02)
+                database.commit()
+                time.sleep(0.03)'''])
+        try:
+            for _ in range(60):
+                with contextlib.suppress(sqlite3.OperationalError, flockfork.UnsupportedStateError):
+                    assert map_items(count_values, [0]) == [1]
+            assert writer.poll() is None
+        finally:
+            writer.kill()
+            writer.wait()
+        assert count_values(0) == 1 and map_items(count_values, [0]) == [1]
+    """)
+
+
 def test_nested_map_reads_the_sqlite_database_of_the_first_fork(run_script):
     run_script(SQLITE_TABLES.format(mode="delete") + """
         with start_item(lambda: map_items(read_setting, [database])) as values:

@@ -232,12 +232,16 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
 absl::Status FileCapture::CopyVolatileFile(const GuestFile& file, OpenFile& description) {
   const std::shared_ptr<SourceFile>& source = source_files_.at(&file);
   FF_ASSIGN_OR_RETURN(const auto copy, AllocateGrowingCopy(source, file.GetName(), copier_));
-  copied_files_.push_back({copy, &description});
+  copied_files_.push_back({copy, &description, source});
   return copier_.CopyPart({copy->bytes, {0, copy->size_bytes}, source, 0, file.GetName()});
 }
 
 void FileCapture::AddCopiedFiles() {
-  for (const auto& [copy, description] : copied_files_) {
+  for (const auto& [copy, description, source] : copied_files_) {
+    // The copy can include writes from after the file's first status.
+    if (struct stat status; fstat(source->GetFd(), &status) == 0) {
+      description->mutable_regular_file()->set_modification_time_ns(ToNanoseconds(status.st_mtim));
+    }
     *description->mutable_regular_file()->mutable_contents() =
         image_.AddServedFile({.bytes = copy->bytes}, copy->size_bytes, description->offset());
   }

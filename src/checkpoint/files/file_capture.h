@@ -41,6 +41,7 @@ class FileCapture {
   struct CopiedFile {
     std::shared_ptr<GrowingCopy> copy;
     proto::OpenFile* description = nullptr;
+    std::shared_ptr<SourceFile> source;
   };
 
   absl::Status CopyVolatileFile(const GuestFile& file, proto::OpenFile& description);
