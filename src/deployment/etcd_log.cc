@@ -37,6 +37,21 @@ uint32_t ExtendChecksum(uint32_t checksum, std::string& data) {
                       ~checksum);
 }
 
+// Extends `checksum`, which is that of the preceding record, by `data`.
+std::string EncodeFrame(Record::Type type, std::string data, uint32_t& checksum) {
+  checksum = ExtendChecksum(checksum, data);
+  Record record;
+  record.set_type(type);
+  record.set_data(std::move(data));
+  record.set_checksum(checksum);
+
+  uint64_t header = record.ByteSizeLong();
+  const uint64_t padding_bytes = GetPaddingBytes(header);
+  if (padding_bytes != 0) header |= (kPaddingFlag | padding_bytes) << kPaddingShift;
+  return std::string(reinterpret_cast<char*>(&header), kHeaderBytes) + record.SerializeAsString() +
+         std::string(padding_bytes, '\0');
+}
+
 void ApplyRecord(const Record& record, LogState& state) {
   etcd_log::Metadata metadata;
   etcd_log::Entry entry;
@@ -136,26 +151,29 @@ bool EtcdLog::ReadRecord(std::istream& segment) {
   return true;
 }
 
-absl::Status EtcdLog::CommitAllEntries() {
+absl::Status EtcdLog::CommitAllEntries(uint64_t alarm_member_id) {
   const LogPosition last_entry = ReadNewRecords().last_entry;
+  etcd_log::RaftRequest request;
+  request.set_id(1);
+  request.mutable_alarm()->set_action(etcd_log::RaftRequest::Alarm::ACTIVATE);
+  request.mutable_alarm()->set_member_id(alarm_member_id);
+  request.mutable_alarm()->set_type(etcd_log::RaftRequest::Alarm::CORRUPT);
+  etcd_log::Entry entry;
+  entry.set_term(last_entry.term);
+  entry.set_index(last_entry.index + 1);
+  entry.set_data(request.SerializeAsString());
   etcd_log::HardState hard_state;
-  hard_state.set_term(last_entry.term);
-  hard_state.set_commit_index(last_entry.index);
-  Record record;
-  record.set_type(Record::HARD_STATE);
-  record.set_data(hard_state.SerializeAsString());
-  record.set_checksum(ExtendChecksum(checksum_, *record.mutable_data()));
+  hard_state.set_term(entry.term());
+  hard_state.set_commit_index(entry.index());
 
-  uint64_t header = record.ByteSizeLong();
-  const uint64_t padding_bytes = GetPaddingBytes(header);
-  if (padding_bytes != 0) header |= (kPaddingFlag | padding_bytes) << kPaddingShift;
-  const std::string frame = std::string(reinterpret_cast<char*>(&header), kHeaderBytes) +
-                            record.SerializeAsString() + std::string(padding_bytes, '\0');
+  uint32_t checksum = checksum_;
+  std::string frames = EncodeFrame(Record::ENTRY, entry.SerializeAsString(), checksum);
+  frames += EncodeFrame(Record::HARD_STATE, hard_state.SerializeAsString(), checksum);
   const UniqueFd segment(open(segment_path_.c_str(), O_WRONLY | O_CLOEXEC));
   if (!segment.IsValid() || ftruncate(segment.Get(), static_cast<off_t>(offset_)) != 0) {
     return MakeErrnoError("cannot append to the log in %s", directory_.string());
   }
-  return WriteFullyAt(segment.Get(), offset_, std::as_bytes(std::span(frame)));
+  return WriteFullyAt(segment.Get(), offset_, std::as_bytes(std::span(frames)));
 }
 
 }  // namespace flockfork

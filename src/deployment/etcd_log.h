@@ -43,8 +43,10 @@ class EtcdLog {
   // the end of the last one.
   static bool IsIntact(const std::filesystem::path& member_directory);
 
-  // Appends a record that marks every entry as committed. Only for a copy that no etcd has open.
-  absl::Status CommitAllEntries();
+  // Appends an entry that activates etcd's CORRUPT alarm for `alarm_member_id`, and a record that
+  // marks every entry as committed. etcd then applies the existing entries, and changes no key
+  // until the alarm is disarmed. Only for a copy that no etcd has open.
+  absl::Status CommitAllEntries(uint64_t alarm_member_id);
 
  private:
   std::set<std::filesystem::path> ListLaterSegments() const;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -18,6 +19,8 @@ constexpr char kClientSocketName[] = "client:0";
 constexpr char kReplayLogName[] = "log";
 constexpr Duration kReplayPollInterval = 100ms;
 constexpr Duration kReplayTimeout = 5min;
+// Distinguishes the alarm of EtcdLog::CommitAllEntries from those of members, whose IDs are hashes.
+constexpr uint64_t kReplayAlarmMemberId = 1;
 
 std::filesystem::path CreateTemporaryDirectory(const MemberFiles& files) {
   std::filesystem::remove_all(files.GetTemporaryDirectory());
@@ -40,9 +43,40 @@ std::filesystem::path CreateTemporaryDirectory(const MemberFiles& files) {
   _exit(EXIT_FAILURE);
 }
 
-// etcd's database file lags behind its log, which only etcd can apply.
-absl::Status ReplayLog(const std::filesystem::path& directory,
-                       const std::filesystem::path& snapshot_path) {
+absl::StatusOr<nlohmann::json> RunEtcdctl(const std::filesystem::path& directory,
+                                          std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"env", "--chdir", directory, "etcdctl", "--write-out=json",
+                                       absl::StrCat("--endpoints=unix://", kClientSocketName)});
+  FF_ASSIGN_OR_RETURN(const std::string output, RunProgram(arguments));
+  return nlohmann::json::parse(output, /*cb=*/nullptr, /*allow_exceptions=*/false);
+}
+
+// The private etcd is a leader, so it revokes expired leases, and each revocation would add a
+// revision. The alarm rejects them, so the revision is that of the log's last entry at any time.
+absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& directory,
+                                             const nlohmann::json& alarm_list) {
+  constexpr int kCorruptAlarmType = 2;
+  bool has_replay_alarm = false;
+  for (const nlohmann::json& alarm : alarm_list.value("alarms", nlohmann::json::array())) {
+    if (alarm.at("alarm") != kCorruptAlarmType) continue;
+    if (alarm.value("memberID", uint64_t{0}) != kReplayAlarmMemberId) {
+      return absl::DataLossError(
+          "this member's data has etcd's CORRUPT alarm. Move it away to use that of the others");
+    }
+    has_replay_alarm = true;
+  }
+  // etcd skips the entries up to the database's index.
+  if (!has_replay_alarm) {
+    spdlog::warn("this member's database is ahead of its log; its revision may be too high");
+  }
+  FF_ASSIGN_OR_RETURN(const nlohmann::json rows, RunEtcdctl(directory, {"endpoint", "status"}));
+  return rows.at(0).at("Status").at("header").at("revision").get<int64_t>();
+}
+
+// etcd's database file lags behind its log, which only etcd can apply. Returns the revision of the
+// log's last entry.
+absl::StatusOr<int64_t> ReplayLog(const std::filesystem::path& directory,
+                                  const std::filesystem::path& snapshot_path) {
   FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram("etcd"));
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("cannot fork etcd");
@@ -52,17 +86,20 @@ absl::Status ReplayLog(const std::filesystem::path& directory,
     waitpid(pid, nullptr, 0);
   };
   FF_ASSIGN_OR_RETURN(const UniqueFd pidfd, OpenPidfd(pid));
-  const auto run_etcdctl = [&](std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(), {"env", "--chdir", directory, "etcdctl",
-                                         absl::StrCat("--endpoints=unix://", kClientSocketName)});
-    return RunProgram(arguments).status();
-  };
   const TimePoint deadline = Clock::now() + kReplayTimeout;
   while (!WaitForFdEvents(pidfd.Get(), POLLIN, Clock::now() + kReplayPollInterval)) {
     if (!std::filesystem::exists(directory / kClientSocketName)) continue;
-    absl::Status status = run_etcdctl({"get", "/"});
-    if (status.ok()) return run_etcdctl({"snapshot", "save", snapshot_path});
-    if (Clock::now() > deadline) return status;
+    // This request passes through the log, so its reply follows the replay.
+    const absl::StatusOr<nlohmann::json> alarm_list = RunEtcdctl(directory, {"alarm", "list"});
+    if (alarm_list.ok()) {
+      FF_ASSIGN_OR_RETURN(const int64_t revision, ReadReplayedRevision(directory, *alarm_list));
+      FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"alarm", "disarm"}).status());
+      // A read fails while the alarm is active, which the new cluster would inherit.
+      FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"get", "/"}).status());
+      FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"snapshot", "save", snapshot_path}).status());
+      return revision;
+    }
+    if (Clock::now() > deadline) return alarm_list.status();
   }
   return absl::DataLossError(absl::StrFormat(
       "etcd cannot load this member's data; %s has its log. Delete the data to use that of the "
@@ -84,14 +121,13 @@ absl::StatusOr<int64_t> CreateSnapshot(const MemberFiles& files) {
                          .status());
   // A member records that an entry is committed only with a later write, and --force-new-cluster
   // drops the other entries.
-  FF_RETURN_IF_ERROR(EtcdLog(directory / "member").CommitAllEntries());
-  FF_RETURN_IF_ERROR(ReplayLog(directory, files.GetSnapshotPath()));
+  FF_RETURN_IF_ERROR(EtcdLog(directory / "member").CommitAllEntries(kReplayAlarmMemberId));
+  FF_ASSIGN_OR_RETURN(const int64_t revision, ReplayLog(directory, files.GetSnapshotPath()));
   std::filesystem::remove_all(directory);
-  FF_ASSIGN_OR_RETURN(
-      const std::string output,
-      RunProgram({"etcdctl", "snapshot", "status", "--write-out=json", files.GetSnapshotPath()}));
-  // etcdctl reports 0 for a database without keys, whose revision is 1.
-  return std::max(nlohmann::json::parse(output).at("revision").get<int64_t>(), int64_t{1});
+  // This reads every page of the snapshot, and so fails for a damaged database.
+  FF_RETURN_IF_ERROR(
+      RunProgram({"etcdctl", "snapshot", "status", files.GetSnapshotPath()}).status());
+  return revision;
 }
 
 absl::Status RestoreSnapshot(const MemberFiles& files, const EtcdCluster& cluster,

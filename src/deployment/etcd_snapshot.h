@@ -8,8 +8,9 @@ namespace flockfork {
 
 bool IsDatabaseIntact(const MemberFiles& files);
 
-// Writes files.GetSnapshotPath() with the effect of every entry of the log, and returns its
-// revision. Leaves the member's data unchanged.
+// Writes files.GetSnapshotPath() with the effect of every entry of the log, and returns the
+// revision after the last entry. The snapshot's own is higher if leases have expired during the
+// call. Leaves the member's data unchanged.
 absl::StatusOr<int64_t> CreateSnapshot(const MemberFiles& files);
 
 // Discards the member's data, and replaces it with the keys of `snapshot`.

@@ -21,7 +21,7 @@ struct MemberReport {
 
   // Set by `flockfork store init`, and reported for as long as the resulting etcd runs.
   uint64_t init_id = 0;
-  int64_t init_revision = 0;  // Of the member's snapshot; 0 if it had no data.
+  int64_t init_revision = 0;  // After its last entry; 0 if it had no data.
   uint64_t init_term = 0;     // Of its last entry; 0 if the data is a restored snapshot.
   std::string cluster_token;  // Empty until the member has started etcd.
 
