@@ -1,0 +1,17 @@
+# A clone stayed `running` after seccomp had killed its only thread
+
+Found by a tester (a model), area `core`.
+
+**Symptom.** A clone's only thread ended by `SECCOMP_RET_KILL` or `syscall(SYS_exit)`. The clone neither failed nor restarted, and `ff_join_clones` waited.
+
+**Cause.** The leader thread waited for a thread-specific destructor of the thread that forked. Neither exit runs it.
+
+**Fix.** That thread holds a robust mutex, and the leader waits on its futex word. If the kernel sets `FUTEX_OWNER_DIED` and the destructor has not run,
+the leader waits until it is the last thread, and exits with status 1. A remaining thread that calls `exit` still determines the status.
+Polling was rejected, because the pager relies on an idle leader.
+
+**Limit.** Only the thread that forked is watched. Its real status is unknown, so `syscall(SYS_exit, 0)` fails the clone too.
+
+**Test.** `tests/state/thread_exit_without_cleanup.c` failed on the old code.
+
+**Cost.** The restorer populates the mutex's page, as for any robust mutex. The time was not measured.
