@@ -10,6 +10,7 @@ members compared the revisions of their snapshots.
 
 **Fix.** `store init` appends one entry to its copy of the log, which activates etcd's `CORRUPT` alarm. From that entry on, etcd rejects every change of
 keys, revocations included. `store init` checks that the alarm is active, reads the revision, disarms the alarm and saves the snapshot.
+The private etcd has no quota, because a new `NOSPACE` alarm would permit revocations again.
 Comparing log positions instead would not order a backup against a member's data.
 
 **Limit.** etcd skips the entry if the database is ahead of the log, as in a copy of a running member. `store init` then warns, and the revision can

@@ -34,6 +34,8 @@ std::filesystem::path CreateTemporaryDirectory(const MemberFiles& files) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (chdir(directory.c_str()) != 0) _exit(EXIT_FAILURE);
   dup2(open(kReplayLogName, O_WRONLY | O_CREAT | O_CLOEXEC, 0600), STDERR_FILENO);
+  // A NOSPACE alarm that the replay raises would replace the CORRUPT alarm's effect.
+  setenv("ETCD_QUOTA_BACKEND_BYTES", "-1", /*overwrite=*/1);
   ExecuteProgram({program, "--data-dir=.", "--force-new-cluster", "--logger=zap",
                   "--heartbeat-interval=10", "--election-timeout=100",
                   "--enable-grpc-gateway=false", "--listen-peer-urls=unix://peer:0",
