@@ -12,6 +12,10 @@ Polling was rejected, because the pager relies on an idle leader.
 
 **Limit.** Only the thread that forked is watched. Its real status is unknown, so `syscall(SYS_exit, 0)` fails the clone too.
 
+**Open.** The first attempt always locked the mutex. glibc then writes to the robust mutex that the thread has locked last, so `ff_fork` hung in
+`test_stalled_file_server_fails_the_fork[stalled_mutex]`. The lock is now skipped unless the thread's robust list is empty. A thread that holds a robust
+mutex at the fork therefore still has the bug: `killed_owner_of_robust_mutex_leaves_clone_running` is an expected failure.
+
 **Test.** `tests/state/thread_exit_without_cleanup.c` failed on the old code.
 
-**Cost.** The restorer populates the mutex's page, as for any robust mutex. The time was not measured.
+**Cost.** `ff_fork` calls `get_robust_list`, on which a seccomp filter must not kill. The restorer populates the mutex's page, as for any robust mutex. The time was not measured.

@@ -58,12 +58,19 @@ bool WaitForWakeup() {
   }
 }
 
-void LockCallerMutex() {
+// Leaves caller_mutex unlocked if the thread holds another robust mutex: the lock would write to
+// that one's list entry, whose page can be inaccessible. An unlock then fails without effect.
+void TryLockCallerMutex() {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
   pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
   pthread_mutex_init(&caller_mutex, &attributes);
-  pthread_mutex_lock(&caller_mutex);
+  robust_list_head* head = nullptr;
+  size_t head_bytes = 0;
+  if (InvokeSyscall(SYS_get_robust_list, 0, &head, &head_bytes) == 0 && head != nullptr &&
+      head->list.next == &head->list) {
+    pthread_mutex_lock(&caller_mutex);
+  }
 }
 
 // Returns false if CopyCapabilitiesToLeader has made no request.
@@ -121,7 +128,7 @@ LeaderThread StartLeaderThread() {
   capability_request_count = 0;
   sem_init(&has_started, /*pshared=*/0, /*value=*/0);
   sem_init(&may_exit, /*pshared=*/0, /*value=*/0);
-  LockCallerMutex();
+  TryLockCallerMutex();
   if (const int error = pthread_create(&leader_handle, nullptr, RunLeaderThread, nullptr);
       error != 0) {
     pthread_setspecific(caller_key, nullptr);
