@@ -77,6 +77,12 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Fixed: [search_above_missing_working_directory_is_empty](bugs/search_above_missing_working_directory_is_empty.md) |
 | `restore` | A daemon that is killed during the one lookup in `ServedFileSystem::Mount` may never exit, because its own descriptor table then has `/dev/fuse` | By reading. Not tried |
 | `rfinal` | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Fixed: [python_map_removes_sqlite_dotfile_lock](bugs/python_map_removes_sqlite_dotfile_lock.md) |
+| `clients`, last run | hisat2 may use a repeat index without `--repeat`; STAR's merger may drop records whose name starts with `@` | By reading. Not tried |
+| | A read of an inherited `a+` file raises a bare `Illegal seek`; `ff_read_result` on a standalone queue gives `ENOENT`, not `EPERM`; a job in the directory of `serve` renames STAR's empty output to `.stale` | Seen. Not changed |
+| `core`, last run | The kill after a standalone queue's end may overtake a slow commit of standard output; a background child's output is not checked for changed files | By reading. Not tried |
+| `operator`, last run | `drain` ignores `quarantine/`, so replacing both disks after a restore lost a quarantined result | Seen once. Not fixed; operations.md now says to copy it |
+| | A very large old-format replica may outlast the 90 s of `results`; the hash check may never finish on a large database; a member that `etcdctl` removed may add itself again | By reading. Not tried |
+| `rmemory`, last run | After a daemon restart, items read from the middle of a record that another thread was reading | 2 of 7 runs for the tester, 0 of 3 for a developer. The offset of the fork instant can lie there too. Not settled |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

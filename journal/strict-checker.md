@@ -169,11 +169,20 @@ averages of 250 to 395 on 32 cores. Of its 50 runs, 44 finished, 33 of them with
 |---|---|---|
 | 7 | `-ESTALE` from the claim of a killed clone | [Changed to `-ECANCELED`](bugs/killed_clone_sees_end_of_claims.md) |
 | `compound`, relay | `ENOTCONN` from an inherited file | [Fixed](bugs/served_file_read_fails_when_daemon_dies.md) |
-| `backlog-compound`, multicast | A list of clones timed out, because no second etcd member confirmed it | Not investigated |
-| `sort-compound`, relay | A sorted job with one clone failed with "tasks remain, and every clone is final", and named no failed clone | Not investigated |
-| `backlog-compound`, relay | Such a job failed because a page took over 8 s | Not investigated |
-| `repeat-partial`, relay | `ff_fork` gave `-ENOENT`, for the `pagemap` of a process that had ended | Not investigated |
+| `backlog-compound`, multicast | A list of clones timed out, because no second etcd member confirmed it | Open; see below |
+| `sort-compound`, relay | A sorted job with one clone failed with "tasks remain, and every clone is final", and named no failed clone | Not repeated in 16 further episodes; cause unknown |
+| `backlog-compound`, relay | Such a job failed because a page took over 8 s | The same message recurred, and [its cause is fixed](bugs/partition_from_memory_server_fails_clone.md) |
+| `repeat-partial`, relay | `ff_fork` gave `-ENOENT`, for the `pagemap` of a process that had ended | [Fixed](bugs/snapshot_killed_during_capture_gives_other_errors.md) |
 | `faultless`, relay; `resident-faultless`, multicast | No host answered within 5 s; a thread did not stop in time | Presumably the load |
+
+Those four profiles then ran again on 60df6fe, one at a time, at load averages of 80 to 290. Each had one episode with a violation.
+
+| Run | Violation | State |
+|---|---|---|
+| `sort-compound`, relay | A job's only clone was partitioned from its parent | Fixed, as above |
+| `backlog-compound`, relay | An attempt was fenced, because a coordinator that had taken over was partitioned from its host. The clone restarted | The rule does not know that host's role. It was not loosened |
+| `backlog-compound`, multicast | `ff_get_clone_ids` of an elastic fork gave `-ETIMEDOUT` after 3 s, while the disk of etcd's leader stalled for 4.6 s | Open, without a fix or a script. The call reads etcd once |
+| `repeat-partial`, relay | A nested `ff_fork` failed 1 s late | The known `stalled_capture_outlasts_fork_timeout` |
 
 An earlier run, interrupted after about 7,000 forks, found [one bug](bugs/drain_of_clone_hosts_fails_new_job.md), which is fixed.
 
