@@ -19,3 +19,6 @@ mutex at the fork therefore still has the bug: `killed_owner_of_robust_mutex_lea
 **Test.** `tests/state/thread_exit_without_cleanup.c` failed on the old code.
 
 **Cost.** `ff_fork` calls `get_robust_list`, on which a seccomp filter must not kill. The restorer populates the mutex's page, as for any robust mutex. The time was not measured.
+
+**Regression** (`python_map_deadlock_is_not_detected`, found by a tester (a model), area `rstore`, and by `test_wait_for_an_absent_thread_fails`). The deadlock detector of
+Python's `map` took the leader's shared futex for a wait that another process could end. It now skips the leader.

@@ -45,7 +45,8 @@ def _read_switch_counts() -> list[list[str]] | None:
         return None  # A child can send a signal.
     counts = []
     for directory in Path("/proc/self/task").iterdir():
-        if directory.samefile("/proc/thread-self"):
+        # The leader thread runs no code of the program.
+        if directory.samefile("/proc/thread-self") or directory.name == str(os.getpid()):
             continue
         number, *arguments = (directory / "syscall").read_text().split()
         if number != _SYS_FUTEX:
