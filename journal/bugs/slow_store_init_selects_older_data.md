@@ -19,3 +19,8 @@ include revocations.
 **Test.** `test_slow_init_does_not_prefer_a_lagging_member` failed on the old code.
 
 **Cost.** Three more `etcdctl` calls. A `NOSPACE` alarm is disarmed too. No stored format or report has changed.
+
+**Regression** (`store_init_fails_if_database_is_ahead_of_log`, found by a tester (a model), area `rstore`). In the case of the limit, each `alarm list` was skipped
+without a reply, so `store init` took minutes or failed. It now first asks `endpoint status`, which needs no log entry. A first repair took a successful read for the
+absence of the alarm; reads succeed under it, so the restored cluster inherited the alarm and five tests failed. The check after `alarm disarm` had the same mistake, and uses the status too.
+`test_init_accepts_a_database_that_is_ahead_of_its_log` was seen to fail before the repair.

@@ -53,6 +53,28 @@ absl::StatusOr<nlohmann::json> RunEtcdctl(const std::filesystem::path& directory
   return nlohmann::json::parse(output, /*cb=*/nullptr, /*allow_exceptions=*/false);
 }
 
+// Its read follows the replay. Neither request passes through the log, whose entries etcd skips
+// without a reply while the database is ahead of it.
+absl::StatusOr<bool> HasActiveAlarm(const std::filesystem::path& directory) {
+  FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"get", "/"}).status());
+  FF_ASSIGN_OR_RETURN(const nlohmann::json rows, RunEtcdctl(directory, {"endpoint", "status"}));
+  return rows.at(0).at("Status").contains("errors");
+}
+
+absl::StatusOr<nlohmann::json> ListAlarms(const std::filesystem::path& directory) {
+  FF_ASSIGN_OR_RETURN(const bool has_alarm, HasActiveAlarm(directory));
+  if (!has_alarm) return nlohmann::json::object();
+  return RunEtcdctl(directory, {"alarm", "list"});
+}
+
+// The new cluster would inherit an alarm.
+absl::Status DisarmAlarms(const std::filesystem::path& directory) {
+  FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"alarm", "disarm"}).status());
+  FF_ASSIGN_OR_RETURN(const bool has_alarm, HasActiveAlarm(directory));
+  return has_alarm ? absl::InternalError("etcd has kept an alarm after `etcdctl alarm disarm`")
+                   : absl::OkStatus();
+}
+
 // The private etcd is a leader, so it revokes expired leases, and each revocation would add a
 // revision. The alarm rejects them, so the revision is that of the log's last entry at any time.
 absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& directory,
@@ -91,13 +113,10 @@ absl::StatusOr<int64_t> ReplayLog(const std::filesystem::path& directory,
   const TimePoint deadline = Clock::now() + kReplayTimeout;
   while (!WaitForFdEvents(pidfd.Get(), POLLIN, Clock::now() + kReplayPollInterval)) {
     if (!std::filesystem::exists(directory / kClientSocketName)) continue;
-    // This request passes through the log, so its reply follows the replay.
-    const absl::StatusOr<nlohmann::json> alarm_list = RunEtcdctl(directory, {"alarm", "list"});
+    const absl::StatusOr<nlohmann::json> alarm_list = ListAlarms(directory);
     if (alarm_list.ok()) {
       FF_ASSIGN_OR_RETURN(const int64_t revision, ReadReplayedRevision(directory, *alarm_list));
-      FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"alarm", "disarm"}).status());
-      // A read fails while the alarm is active, which the new cluster would inherit.
-      FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"get", "/"}).status());
+      if (!alarm_list->empty()) FF_RETURN_IF_ERROR(DisarmAlarms(directory));
       FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"snapshot", "save", snapshot_path}).status());
       return revision;
     }

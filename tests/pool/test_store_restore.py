@@ -295,6 +295,23 @@ def test_slow_init_does_not_prefer_a_lagging_member(create_pool, tmp_path):
     assert pool.run_etcdctl(follower, "alarm", "list") == ""
 
 
+def test_init_accepts_a_database_that_is_ahead_of_its_log(create_pool, tmp_path):
+    pool = create_pool(1)
+    log_directory = pool.get_data_directory("store0") / "etcd/member/wal"
+    shutil.copytree(log_directory, tmp_path / "wal")
+    for index in range(100):
+        pool.run_etcdctl("store0", "put", "key", index)
+    time.sleep(1)  # etcd writes its database every 100 ms.
+    power_off(pool, STORES)
+    shutil.rmtree(log_directory)
+    shutil.copytree(tmp_path / "wal", log_directory)
+    for store in STORES[1:]:
+        shutil.rmtree(pool.get_data_directory(store) / "etcd")
+    run_store_command(pool, "init", STORES)
+    pool.inject_fault(",".join(STORES), "restart")
+    assert pool.run_etcdctl("store1", "get", "key", "--print-value-only").strip() == "99"
+
+
 def test_etcd_ends_with_its_log_monitor(create_pool):
     pool = create_pool(1)
     etcd_pid = pool.get_daemon_pid("store0")
