@@ -32,6 +32,7 @@ _MAX_OUTSTANDING_TASK_COUNT = 32768
 _RECOVERY_TIMEOUT_SECONDS = 15.0
 _RECOVERY_INTERVAL_SECONDS = 0.2
 _CONNECTION_ERRNOS = (errno.ECONNRESET, errno.ECONNREFUSED)
+_SNAPSHOT_LOSS_TEXT = "snapshot process was killed"  # From src/store/fork_state.h.
 _IGNORE_DRAIN_FLAG = 64  # From src/base/guest_protocol.h.
 _RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/base/task_protocol.h.
 
@@ -120,7 +121,8 @@ class MapJob:
                 )
                 return queue
             except FlockforkError as error:
-                if error.errno in _CONNECTION_ERRNOS:
+                # Unlike an outage of the daemon, that loss can recur in every capture.
+                if error.errno in _CONNECTION_ERRNOS and _SNAPSHOT_LOSS_TEXT not in str(error):
                     renewed_deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
                     deadline = max(deadline, min(renewed_deadline, daemon_deadline))
                 if attempt_time >= deadline or error.errno in (errno.ESTALE, errno.EHOSTDOWN):

@@ -170,6 +170,24 @@ def test_fork_names_a_snapshot_that_is_killed_during_the_capture(pool):
     blocker.communicate()
 
 
+def test_python_map_raises_if_every_snapshot_ends_during_its_capture(pool):
+    # The seccomp filter kills the caller of setsid(2), which only the snapshot calls.
+    script = """if True:
+        import ctypes, flockfork, resource, struct
+        rows = [(0x20, 0, 0, 0), (0x15, 0, 1, 112), (6, 0, 0, 0x80000000), (6, 0, 0, 0x7FFF0000)]
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in rows))
+        prctl, zero = ctypes.CDLL(None).prctl, ctypes.c_ulong(0)
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        assert prctl(38, ctypes.c_ulong(1), zero, zero, zero) == 0
+        program = struct.pack("HP", len(rows), ctypes.addressof(code))
+        assert prctl(22, ctypes.c_ulong(2), program, zero, zero) == 0
+        flockfork.map(abs, [1])
+    """
+    process = start_python(pool, script)
+    assert "snapshot process was killed" in process.communicate(timeout=90)[1].splitlines()[-1]
+    assert process.returncode == 1
+
+
 @pytest.mark.parametrize("actions", [["restart"], ["kill-daemon", "restart"]])
 def test_python_map_survives_a_restart_of_its_daemon(pool, tmp_path, actions):
     process = start_python(pool, SCRIPT.format("1"), tmp_path)
