@@ -138,13 +138,28 @@ def _protect_dotfile_lock(database: _Database) -> None:
         ctypes.memset(file.lock_path, 0, 1)  # SQLite ignores the ENOENT of the empty path.
 
 
+def _find_file_id(file: _SqliteUnixFile, status: os.stat_result) -> Any:
+    """Returns the key by which SQLite shares locks and a WAL index, if it matches `status`."""
+    if not file.inode:
+        return None
+    file_id = (ctypes.c_uint64 * 2).from_address(file.inode)  # Starts unixInodeInfo.
+    return file_id if tuple(file_id) == (status.st_dev, status.st_ino) else None
+
+
 def _unshare_inode(file: _SqliteUnixFile) -> None:
-    """Gives later connections their own locks and WAL index, which SQLite shares by inode."""
-    if file.inode:
-        file_id = (ctypes.c_uint64 * 2).from_address(file.inode)  # Starts unixInodeInfo.
-        status = os.fstat(file.fd)
-        if tuple(file_id) == (status.st_dev, status.st_ino):
-            file_id[:] = [0, 0]
+    """Gives later connections their own locks and WAL index."""
+    if (file_id := _find_file_id(file, os.fstat(file.fd))) is not None:
+        file_id[:] = [0, 0]
+
+
+def _reopen_shared_file(database: _Database) -> bool:
+    """Later connections would rely on this one's lock, so that must not be a lock on a copy."""
+    file = _find_file(database)
+    if file is None or _find_file_id(file, os.stat(database.path)) is None:
+        return False
+    with open(database.path, "rb", buffering=0) as current_file:
+        os.dup2(current_file.fileno(), file.fd, inheritable=False)
+    return True
 
 
 def _read_version(file: int | bytes) -> tuple[int, int] | None:
@@ -152,6 +167,11 @@ def _read_version(file: int | bytes) -> tuple[int, int] | None:
         status = os.stat(file)
         return status.st_size, status.st_mtime_ns
     return None
+
+
+def _is_wal_empty(path: bytes) -> bool:
+    version = _read_version(path + b"-wal")
+    return version is None or version[0] == 0
 
 
 def _has_active_journal(database: _Database) -> bool:
@@ -170,6 +190,8 @@ class SqliteFiles:
         self._committed_databases: list[tuple[_Database, object]] = []
         # Databases whose WAL is not open yet, and the versions of the paths that they depend on.
         self._unopened_wals: list[tuple[_Database, dict[bytes, object]]] = []
+        # The paths of those whose WAL was empty, and their versions at the start of the clone.
+        self._checkpointed_versions: dict[bytes, object] = {}
         databases: list[_Database] = []
         for connection in connections:
             with _ignore_errors:
@@ -200,22 +222,35 @@ class SqliteFiles:
             if has_wal_index:
                 versions[path + b"-wal"] = _read_version(path + b"-wal")
             self._unopened_wals.append((database, versions))
+            if _is_wal_empty(path):
+                self._checkpointed_versions[path] = version
 
     def validate_copies(self) -> None:
         """In a clone. The copy of a committed database needs no journal."""
+        for path in self._checkpointed_versions:
+            self._checkpointed_versions[path] = _read_version(path)
+        for database, _ in self._unopened_wals:
+            with _ignore_errors:
+                if _reopen_shared_file(database):
+                    self._checkpointed_versions.pop(database.path, None)
         for database, version in self._committed_databases:
             with _ignore_errors:
                 if (file := _find_file(database)) is None:
                     continue
                 if _read_version(file.fd) == version:
                     hide_journals(database.connection, database.schema)
-                else:
+                # The copy of a file in memory, or of an unlinked one, has no modification time.
+                elif not os.readlink(f"/proc/self/fd/{file.fd}").startswith("/memfd:"):
                     file.fd = -1  # Fails each read, because the copy may be of a partial write.
 
     def check_unchanged(self) -> None:
         """Raises OSError if this clone may have read a WAL that does not match its copies."""
         for database, versions in self._unopened_wals:
             if all(_read_version(path) == version for path, version in versions.items()):
+                continue
+            # Only a checkpoint, which changes the database, empties a WAL that has had frames.
+            start_version = self._checkpointed_versions.get(database.path, ())
+            if _is_wal_empty(database.path) and _read_version(database.path) == start_version:
                 continue
             if (file := _find_file(database)) is None or file.lock_level != 0:
                 raise OSError(

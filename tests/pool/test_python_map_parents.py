@@ -633,6 +633,39 @@ def test_sqlite_connection_without_an_open_wal_detects_a_change(run_script, has_
     """)
 
 
+def test_commit_of_an_item_survives_a_read_through_a_connection_without_an_open_wal(run_script):
+    run_script(SQLITE_TABLES.format(mode="wal") + """
+        database.close()
+        unused = sqlite3.connect("database")
+        def wait_for_file(path):
+            while not os.path.exists(path):
+                time.sleep(0.01)
+        def commit_value(value):
+            own = sqlite3.connect("database", isolation_level=None)
+            assert read_setting(unused) == read_setting(own) == "old"
+            open("connected", "w").close()
+            wait_for_file("closed")
+            own.execute("update settings set value = ?", [value])
+        values = flockfork.imap(commit_value, ["new"], 1, queue_timeout=60, timeout=60)
+        wait_for_file("connected")
+        with contextlib.closing(sqlite3.connect("database")) as reader:
+            read_setting(reader)  # The last connection to close deletes the WAL.
+        open("closed", "w").close()
+        assert list(values) == [None] and read_setting(sqlite3.connect("database")) == "new"
+    """)
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_sqlite_connection_is_readable_if_its_path_names_a_copy(run_script, mode):
+    run_script(SQLITE_TABLES.format(mode=mode) + f"""
+        database.close()
+        database = sqlite3.connect("file:database?mode={"ro" if mode == "wal" else "rw"}", uri=True)
+        time.sleep(0.05)  # The copy gets a later modification time.
+        os.system("cp database copy && mv copy database")
+        assert map_items(lambda _: read_setting(database), [0]) == ["old"]
+    """)
+
+
 @pytest.mark.parametrize("mode", ["delete", "truncate", "persist"])
 def test_sqlite_connection_ignores_the_journal_of_a_later_transaction(run_script, mode):
     run_script(SQLITE_TABLES.format(mode=mode) + """
