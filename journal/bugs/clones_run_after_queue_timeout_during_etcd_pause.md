@@ -13,3 +13,6 @@ Found by a tester (a model), area `core`, in a recorded history. It came from th
 **Remaining.** A fork that was queued first still gets the error after one failed read. The clones of either kind can still start, and get no task.
 
 **Tests.** `test_pause_of_one_etcd_member_does_not_time_out_a_restoring_fork` and `test_no_task_runs_after_a_queue_timeout_without_etcd` were seen to fail on the old code.
+
+**Regression, kept** (`queue_timeout_ends_queue_of_other_fork`, found by a tester (a model), area `rstore`; an expected failure). Another fork that waits for the same standalone queue ends with it.
+Tasks that run after the error were worse.

@@ -21,3 +21,6 @@ read error in 30 runs with four readers.
 
 **Test.** `test_read_of_a_served_file_blocks_until_init_ends_the_clone` and `test_child_ends_before_it_sees_a_failed_read_of_a_served_file`, seen to fail on
 the old code. `DaemonAndInitEndIfTheDaemonIsKilledInItsOwnRead` hangs without init's watch of the second socket.
+
+**Regression, kept** (`killed_daemon_of_paused_host_never_exits`, found by a tester (a model), area `rcluster`; an expected failure). A stopped init process keeps `/dev/fuse` open, so a killed
+daemon that was reading a served file for a nested fork exits only once init continues or is killed. The read errors were worse: that tester saw them in about half of 49 episodes before the fix, and in none of 82 after it.
