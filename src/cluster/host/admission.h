@@ -23,7 +23,10 @@ class Admission {
     explicit Allocation(Admission& admission) : admission_(admission) {}
     Allocation(const Allocation&) = delete;
     Allocation& operator=(const Allocation&) = delete;
-    ~Allocation() { ForceResize({}); }
+    // An empty one waits for no eviction, because the thread of a heartbeat can destroy it.
+    ~Allocation() {
+      if (resources_ != Resources{}) ForceResize({});
+    }
 
     // Changes the allocation to `demand`. Shrinking always succeeds. If the host is short, returns
     // ResourceExhausted with the name of the resource and changes nothing.

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+#include <optional>
+
 namespace flockfork {
 namespace {
 
@@ -26,6 +29,20 @@ TEST_F(AdmissionTest, RefusalNamesTheResourceAndChangesNothing) {
   EXPECT_EQ(second.Resize({0, 0, 1}).message(),
             "short of link capacity: max_fork_count=3 is reached");
   EXPECT_THAT(admission_.GetUsage(), testing::FieldsAre(5 * kGibibyte, 2, 3, 0, 0, 0, 0));
+}
+
+TEST(AdmissionEvictionTest, DestructionOfAnEmptyAllocationDoesNotWait) {
+  std::optional<Admission::Allocation> empty_allocation;
+  std::future<void> destruction;
+  const auto evict_images = [&](uint64_t total_bytes) {
+    if (total_bytes == 0) return;
+    destruction = std::async(std::launch::async, [&] { empty_allocation.reset(); });
+    EXPECT_EQ(destruction.wait_for(30s), std::future_status::ready);
+  };
+  Admission admission({.memory_bytes = kGibibyte}, evict_images, [] { return kGibibyte; });
+  empty_allocation.emplace(admission);
+  Admission::Allocation(admission).ForceResize({.memory_bytes = 1});
+  destruction.get();
 }
 
 TEST_F(AdmissionTest, MemoryOfOtherProcessesIsNeitherPromisedNorLeftToTheCache) {

@@ -29,6 +29,8 @@ struct Resources {
   uint64_t core_count = 0;
   // The part of core_count that is stated. While it is 0, clones may outnumber the host's cores.
   uint64_t stated_core_count = 0;
+
+  bool operator==(const Resources&) const = default;
 };
 
 // Tells which images of a host occupy the same memory.
