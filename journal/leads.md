@@ -85,6 +85,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `rmemory`, last run | After a daemon restart, items read from the middle of a record that another thread was reading | 2 of 7 runs for the tester, 0 of 3 for a developer. The offset of the fork instant can lie there too. Not settled |
 | `rstore`, last run | `ff_fork` aborts under Clang's ThreadSanitizer; a long copy on a host whose previous evacuation failed may still be restarted | Seen without a script; by reading |
 | `rsqlite` | On Python 3.10, `map` hangs beside threads that attach, close and vacuum SQLite databases; `vfs=unix-excl` raises `disk I/O error` | Seen twice; seen once. Not investigated |
+| `core`, final history | A new `map` job failed with "requested lease not found", about 7 s after the last TCP reset of its host, on a busy machine | Seen once. Not investigated |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

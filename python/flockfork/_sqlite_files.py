@@ -157,6 +157,10 @@ def _reopen_shared_file(database: _Database) -> bool:
     file = _find_file(database)
     if file is None or _find_file_id(file, os.stat(database.path)) is None:
         return False
+    sqlite, _ = get_sqlite_handle(database.connection)
+    filename = ctypes.c_void_p(file.path)
+    if any(sqlite.sqlite3_uri_boolean(filename, name, 0) for name in (b"immutable", b"nolock")):
+        return False
     with open(database.path, "rb", buffering=0) as current_file:
         os.dup2(current_file.fileno(), file.fd, inheritable=False)
     return True
@@ -167,6 +171,10 @@ def _read_version(file: int | bytes) -> tuple[int, int] | None:
         status = os.stat(file)
         return status.st_size, status.st_mtime_ns
     return None
+
+
+def _is_wal_mode(file: _SqliteUnixFile) -> bool:
+    return os.pread(file.fd, 1, _READ_VERSION_OFFSET) == _WAL_READ_VERSION
 
 
 def _is_wal_empty(path: bytes) -> bool:
@@ -208,7 +216,7 @@ class SqliteFiles:
         file, path = database.file, database.path
         has_wal_index = file.inode in self._indexed_inodes
         version = _read_version(file.fd)
-        is_wal_mode = os.pread(file.fd, 1, _READ_VERSION_OFFSET) == _WAL_READ_VERSION
+        is_wal_mode = _is_wal_mode(file)
         # Connections that all open the current WAL index must share their locks on it.
         if has_wal_index or not is_wal_mode:
             _unshare_inode(file)
@@ -252,7 +260,9 @@ class SqliteFiles:
             start_version = self._checkpointed_versions.get(database.path, ())
             if _is_wal_empty(database.path) and _read_version(database.path) == start_version:
                 continue
-            if (file := _find_file(database)) is None or file.lock_level != 0:
+            file = _find_file(database)
+            # Outside WAL mode, a read leaves no lock.
+            if file is None or file.lock_level != 0 or not _is_wal_mode(file):
                 raise OSError(
                     errno.ESTALE,
                     f"the WAL database {os.fsdecode(database.path)!r} has changed since the call;"

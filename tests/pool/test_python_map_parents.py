@@ -633,6 +633,24 @@ def test_sqlite_connection_without_an_open_wal_detects_a_change(run_script, has_
     """)
 
 
+def test_sqlite_connection_without_a_lock_reads_no_later_commit(run_script):
+    run_script(SQLITE_TABLES.format(mode="wal") + """
+        database.close()
+        immutable = sqlite3.connect("file:database?immutable=1", uri=True)
+        unused = sqlite3.connect("database")
+        with (
+            start_item(lambda: read_setting(immutable)) as immutable_values,
+            start_item(lambda: read_setting(unused)) as unused_values,
+        ):
+            unused.executescript("pragma journal_mode=delete; update settings set value = 'new'")
+        for values in (immutable_values, unused_values):
+            try:
+                assert next(values) == "old"
+            except OSError as error:
+                assert "has changed since the call" in str(error)
+    """)
+
+
 def test_commit_of_an_item_survives_a_read_through_a_connection_without_an_open_wal(run_script):
     run_script(SQLITE_TABLES.format(mode="wal") + """
         database.close()
