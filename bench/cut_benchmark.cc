@@ -8,7 +8,7 @@
 #include <iostream>
 
 #include "base/time.h"
-#include "map/input/task_cutter.h"
+#include "genomics/reads/task_cutter.h"
 
 namespace flockfork {
 namespace {

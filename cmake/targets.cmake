@@ -81,17 +81,19 @@ function(flockfork_install_target target)
   add_dependencies(installed_programs ${target})
 endfunction()
 
-# flockfork_add_test_guests(SUFFIX) builds each NAME.c of the current directory as the program NAME,
+# flockfork_add_test_guests(SUFFIX) builds each NAME.c below the current directory as the program NAME,
 # linked to libflockfork, in the corresponding build directory. Its target is NAME_SUFFIX,
 # and SUFFIX_programs builds them all.
 function(flockfork_add_test_guests suffix)
-  file(GLOB sources CONFIGURE_DEPENDS *.c)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.c)
+  list(FILTER sources EXCLUDE REGEX "/libraries/[^/]*$")
   add_custom_target(${suffix}_programs)
   foreach(source IN LISTS sources)
     cmake_path(GET source STEM name)
     add_executable(${name}_${suffix} ${source})
     set_target_properties(${name}_${suffix} PROPERTIES
       OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    target_include_directories(${name}_${suffix} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_compile_definitions(${name}_${suffix} PRIVATE _GNU_SOURCE)
     target_link_libraries(${name}_${suffix} PRIVATE flockfork Threads::Threads m)
     add_dependencies(${suffix}_programs ${name}_${suffix})

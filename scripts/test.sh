@@ -20,8 +20,8 @@ readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
   tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
   tests/pool/test_guest_api.py::test_two_threads_fork_at_once
-  tests/pool/test_map.py::test_input_of_several_blocks_reaches_program_normalized
-  tests/pool/test_map.py::test_tasks_equal_standalone_runs_after_host_is_killed
+  tests/map/test_map.py::test_input_of_several_blocks_reaches_program_normalized
+  tests/map/test_map.py::test_tasks_equal_standalone_runs_after_host_is_killed
   tests/pool/test_membership.py
   tests/pool/test_results.py::test_corrupt_replica_is_never_returned_and_is_restored
   tests/pool/test_reuse.py::test_clone_that_exits_right_after_delivery_leaves_its_host_warm

@@ -12,13 +12,13 @@
 #include <optional>
 
 #include "base/deadlock_detection.h"
-#include "base/guest_protocol.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/unix_server.h"
 #include "direct_pager.h"
+#include "protocol/guest_protocol.h"
 #include "restore/clone_process.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

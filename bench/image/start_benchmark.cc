@@ -9,11 +9,11 @@
 
 #include "base/parallel.h"
 #include "base/pipe.h"
-#include "base/procfs.h"
 #include "checkpoint/snapshot.h"
 #include "cluster/host/restored_process.h"
 #include "paging/testing/test_host.h"
 #include "process/process_socket.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

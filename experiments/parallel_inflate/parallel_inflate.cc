@@ -16,7 +16,7 @@
 
 #include "base/parallel.h"
 #include "base/time.h"
-#include "map/input/gzip_codec.h"
+#include "genomics/compression/gzip_codec.h"
 
 namespace flockfork {
 namespace {

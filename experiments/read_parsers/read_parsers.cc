@@ -9,9 +9,9 @@
 #include <iostream>
 
 #include "base/time.h"
-#include "map/input/lane_decoder.h"
-#include "map/input/lane_file.h"
-#include "map/input/record_parser.h"
+#include "genomics/lanes/lane_file.h"
+#include "genomics/reads/lane_decoder.h"
+#include "genomics/reads/record_parser.h"
 
 namespace flockfork {
 namespace {

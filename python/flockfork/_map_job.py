@@ -33,8 +33,8 @@ _RECOVERY_TIMEOUT_SECONDS = 15.0
 _RECOVERY_INTERVAL_SECONDS = 0.2
 _CONNECTION_ERRNOS = (errno.ECONNRESET, errno.ECONNREFUSED)
 _SNAPSHOT_LOSS_TEXT = "snapshot process was killed"  # From src/store/fork_state.h.
-_IGNORE_DRAIN_FLAG = 64  # From src/base/guest_protocol.h.
-_RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/base/task_protocol.h.
+_IGNORE_DRAIN_FLAG = 64  # From src/protocol/guest_protocol.h.
+_RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/protocol/task_protocol.h.
 
 
 class MapJob:

@@ -1,8 +1,8 @@
 #include "admin/admin_server.h"
 
 #include "admin/admin_session.h"
-#include "admin/janitor.h"
 #include "base/unix_server.h"
+#include "maintenance/janitor.h"
 
 namespace flockfork {
 

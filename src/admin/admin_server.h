@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "admin/host_context.h"
+#include "maintenance/host_context.h"
 
 namespace flockfork {
 

@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "admin/admin_client.h"
 #include "admin/admin_session.h"
-#include "admin/framing.h"
 #include "admin/testing/admin_fixture.h"
 #include "base/file_io.h"
 #include "base/socket_io.h"
+#include "client/admin_client.h"
+#include "client/framing.h"
 #include "results/clone_log.h"
 
 namespace flockfork {

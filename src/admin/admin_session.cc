@@ -4,15 +4,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include "admin/framing.h"
 #include "admin/host_listing.h"
 #include "admin/live_usage.h"
-#include "admin/parents/parent_directory.h"
-#include "admin/parents/parent_session.h"
-#include "admin/replica_repair.h"
+#include "admin/parent_session.h"
 #include "base/condition_variable.h"
 #include "base/sleep.h"
+#include "client/framing.h"
 #include "cluster/member/member_rules.h"
+#include "images/parent_directory.h"
+#include "maintenance/replica_repair.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"

@@ -2,8 +2,8 @@
 
 #include <stop_token>
 
-#include "admin/host_context.h"
 #include "base/peer_identity.h"
+#include "maintenance/host_context.h"
 #include "proto/admin.pb.h"
 #include "store/fork_store.h"
 

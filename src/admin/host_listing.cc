@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "admin/host_context.h"
 #include "base/parallel.h"
+#include "maintenance/host_context.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/status.h"
 #include "store/fork_catalog.h"

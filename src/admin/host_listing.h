@@ -6,7 +6,7 @@
 
 #include "proto/admin.pb.h"
 #include "rpc/channel_pool.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

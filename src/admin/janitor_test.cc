@@ -1,15 +1,15 @@
 #include <gmock/gmock.h>
 
-#include "admin/disk_audit.h"
-#include "admin/fork_reaper.h"
 #include "admin/host_listing.h"
-#include "admin/replica_repair.h"
-#include "admin/retention.h"
 #include "admin/testing/admin_fixture.h"
 #include "base/text_file.h"
+#include "maintenance/disk_audit.h"
+#include "maintenance/fork_reaper.h"
+#include "maintenance/replica_repair.h"
+#include "maintenance/retention.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"
 

@@ -6,11 +6,11 @@
 #include <optional>
 #include <vector>
 
-#include "base/inherited_memory.h"
 #include "base/page.h"
 #include "base/peer_identity.h"
 #include "base/time.h"
 #include "checkpoint/files/file_offsets.h"
+#include "memory/inherited_memory.h"
 
 namespace flockfork {
 

@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
-#include "base/page_source.h"
 #include "base/time.h"
 #include "checkpoint/byte_source.h"
 #include "checkpoint/files/file_version.h"
+#include "memory/page_source.h"
 #include "process/range_set.h"
 #include "proto/descriptor.pb.h"
 

@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/procfs.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/refusal.h"
@@ -19,6 +18,7 @@
 #include "process/kernel_time.h"
 #include "process/limits.h"
 #include "process/xsave_area.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <memory>
 
-#include "base/page_source.h"
 #include "base/time.h"
 #include "checkpoint/capture_request.h"
+#include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {

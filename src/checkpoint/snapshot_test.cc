@@ -8,13 +8,13 @@
 
 #include <thread>
 
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "checkpoint/confinement/confinement.h"
 #include "checkpoint/confinement/snapshot_checks.h"
 #include "checkpoint/memory/startup_pages.h"
 #include "checkpoint/testing/test_guest.h"
 #include "process/process_socket.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -8,7 +8,7 @@ set_target_properties(flockfork_cli PROPERTIES OUTPUT_NAME flockfork)
 set_source_files_properties(main.cc PROPERTIES
   COMPILE_DEFINITIONS FLOCKFORK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(flockfork_cli PRIVATE
-  CLI11::CLI11 absl::time ff_admin_client ff_doctor ff_local ff_map ff_process ff_report ff_slurm
+  CLI11::CLI11 absl::time ff_client ff_doctor ff_local ff_map ff_process ff_report ff_slurm
   nlohmann_json::nlohmann_json)
 flockfork_use_precompiled_headers(flockfork_cli)
 if(NOT FLOCKFORK_SANITIZE_THREADS)  # Guests cannot load instrumented libraries.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "admin/admin_client.h"
 #include "base/status.h"
+#include "client/admin_client.h"
 
 namespace flockfork {
 

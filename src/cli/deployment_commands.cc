@@ -3,10 +3,10 @@
 
 #include <map>
 
+#include "certificates/certificates.h"
+#include "certificates/host_config.h"
 #include "cli/command.h"
-#include "deployment/certificates.h"
-#include "deployment/etcd_member.h"
-#include "deployment/host_config.h"
+#include "etcd_member/etcd_member.h"
 
 namespace flockfork {
 namespace {

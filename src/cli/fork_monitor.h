@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/admin_client.h"
+#include "client/admin_client.h"
 
 namespace flockfork {
 

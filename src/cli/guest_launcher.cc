@@ -6,18 +6,18 @@
 
 #include <regex>
 
-#include "admin/admin_client.h"
-#include "base/guest_protocol.h"
-#include "base/init_process.h"
 #include "base/installation.h"
 #include "base/socket_io.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "cli/environment.h"
 #include "cli/pool_locator.h"
+#include "client/admin_client.h"
 #include "config/daemon_config.h"
-#include "map/inherited_path.h"
 #include "process/platform.h"
+#include "protocol/guest_protocol.h"
+#include "protocol/map/inherited_path.h"
+#include "system/init_process.h"
 
 namespace flockfork {
 namespace {

@@ -3,15 +3,15 @@
 #include <cmath>
 #include <thread>
 
-#include "admin/admin_client.h"
-#include "base/guest_protocol.h"
 #include "base/subprocess.h"
 #include "cli/command.h"
 #include "cli/listing.h"
+#include "client/admin_client.h"
 #include "config/daemon_config.h"
 #include "local/faults.h"
 #include "local/for_each_node.h"
 #include "local/pool_lifecycle.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {

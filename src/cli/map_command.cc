@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "base/descriptor_limit.h"
-#include "base/guest_protocol.h"
 #include "cli/admin_connection.h"
 #include "cli/clone_hosts.h"
 #include "cli/command.h"
@@ -11,8 +10,9 @@
 #include "cli/map_program.h"
 #include "cli/pool_locator.h"
 #include "map/job/map_job.h"
-#include "map/parent/held_program.h"
+#include "map/parent/suspended_program.h"
 #include "map/resident/remote_parent.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {
@@ -32,8 +32,8 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
   FF_ASSIGN_OR_RETURN(
       ExpandedCommand command,
       ExpandCommand(program.command, arguments.options.input_values, program.profile_options));
-  auto parent = std::make_shared<HeldProgram>(std::move(command), program.profile_options,
-                                              arguments.options.collection_path.has_value());
+  auto parent = std::make_shared<SuspendedProgram>(std::move(command), program.profile_options,
+                                                   arguments.options.collection_path.has_value());
   FF_RETURN_IF_ERROR(
       parent->StartProgram(std::bind_front(ExecuteWithShim, program.launch_options)));
   return parent;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "map/profiles/profile_file.h"
+#include "genomics/profiles/profile_file.h"
 
 namespace flockfork {
 namespace {

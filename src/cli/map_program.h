@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "map/profiles/profile_evaluation.h"
+#include "genomics/profiles/profile_evaluation.h"
 
 namespace flockfork {
 

@@ -1,8 +1,8 @@
 #include "cli/pool_locator.h"
 
-#include "base/guest_protocol.h"
 #include "config/daemon_config.h"
 #include "local/running_pool.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "admin/admin_client.h"
+#include "client/admin_client.h"
 
 namespace flockfork {
 

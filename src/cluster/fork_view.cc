@@ -47,7 +47,7 @@ void ForkView::ApplyMembers(const ForkState& state) {
   changed_.NotifyAll();
 }
 
-void ForkView::NoteExistence(int64_t revision) {
+void ForkView::RecordExistence(int64_t revision) {
   const absl::MutexLock lock(&mutex_);
   existence_revision_ = std::min(existence_revision_, revision);
 }

@@ -38,7 +38,7 @@ class ForkView {
   void ApplyMembers(const ForkState& state);
 
   // Notes that the fork record existed at `revision`, so a later state without it is a removal.
-  void NoteExistence(int64_t revision);
+  void RecordExistence(int64_t revision);
 
   // Has record_revision 0 until the fork record is known.
   SharedForkState GetState() const;

@@ -14,13 +14,13 @@
 #include <thread>
 
 #include "base/fd_wait.h"
-#include "base/index_id.h"
-#include "base/kernel_version.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/text_file.h"
 #include "cluster/guest_error.h"
+#include "protocol/index_id.h"
+#include "system/kernel_version.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -6,6 +6,6 @@ flockfork_add_fuzzer(guest_connection
 add_executable(flockforkd
   daemon.cc guest_session.cc main.cc pager_setup.cc process_session.cc slurm_enforcement.cc
   task_queue_calls.cc task_session.cc fork_check.cc container_socket.cc parent_recovery.cc)
-target_link_libraries(flockforkd PRIVATE ff_admin ff_cluster ff_deployment ff_guest_connection ff_tasks)
+target_link_libraries(flockforkd PRIVATE ff_admin ff_cluster ff_etcd_member ff_guest_connection ff_tasks)
 target_compile_definitions(flockforkd PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
 flockfork_install_target(flockforkd)

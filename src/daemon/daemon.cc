@@ -8,14 +8,8 @@
 #include <future>
 
 #include "admin/admin_server.h"
-#include "admin/parents/parent_service.h"
-#include "admin/timeline/timeline_recorder.h"
-#include "base/cgroup_delegation.h"
-#include "base/clone_userfaultfds.h"
 #include "base/machine.h"
-#include "base/procfs.h"
 #include "base/random.h"
-#include "base/service_notification.h"
 #include "base/text_file.h"
 #include "base/unix_server.h"
 #include "cluster/host/control_service.h"
@@ -29,10 +23,16 @@
 #include "daemon/pager_setup.h"
 #include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
-#include "deployment/etcd_quota.h"
+#include "etcd_member/etcd_quota.h"
+#include "images/parent_service.h"
+#include "memory/clone_userfaultfds.h"
 #include "process/platform.h"
 #include "results/disk_monitor.h"
 #include "rpc/control_port.h"
+#include "system/cgroup_delegation.h"
+#include "system/procfs.h"
+#include "system/service_notification.h"
+#include "tasks/timeline/timeline_recorder.h"
 
 namespace flockfork {
 namespace {

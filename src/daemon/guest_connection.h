@@ -7,10 +7,10 @@
 #include <string>
 #include <string_view>
 
-#include "base/guest_protocol.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "cluster/launch/fork_request.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 

@@ -202,7 +202,7 @@ class GuestSession {
 
   absl::Status ServeReportExit() {
     for (const auto& participant : table_.ListForks()) {
-      participant->NoteParentExitStatus(guest_, static_cast<uint8_t>(request_.offset));
+      participant->RecordParentExitStatus(guest_, static_cast<uint8_t>(request_.offset));
     }
     return connection_.SendReply();
   }
@@ -214,7 +214,7 @@ class GuestSession {
     }
     if (const auto participant = table_.FindFork(request_.fork_id); participant && !is_start) {
       for (const auto& attempt : participant->GetAttempts().ListAttempts()) {
-        const auto process = attempt->GetFurtherProcesses().FindProcess(guest_);
+        const auto process = attempt->GetTaskProcesses().FindProcess(guest_);
         if (process != nullptr) return ServeFileGuard(call, *attempt, process.get());
       }
     }

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "base/available_memory.h"
+#include "system/available_memory.h"
 
 namespace flockfork {
 namespace {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/release_marker.h"
 #include "base/status.h"
 #include "cluster/host/parent_member.h"
 #include "cluster/host/release_markers.h"
 #include "cluster/launch/fork_record.h"
+#include "protocol/release_marker.h"
 #include "store/fork_catalog.h"
 
 namespace flockfork {

@@ -22,11 +22,11 @@ absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number)
   return fd;
 }
 
-absl::StatusOr<std::shared_ptr<FurtherProcess>> StartProcess(const GuestCall& call,
-                                                             CloneAttempt& attempt) {
+absl::StatusOr<std::shared_ptr<TaskProcess>> StartProcess(const GuestCall& call,
+                                                          CloneAttempt& attempt) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
   FF_ASSIGN_OR_RETURN(const UniqueFd channel, CopyGuestFd(call.guest, call.request.capacity));
-  return attempt.StartFurtherProcess(output.Get(), channel.Get());
+  return attempt.StartTaskProcess(output.Get(), channel.Get());
 }
 
 absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
@@ -55,7 +55,7 @@ absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
   const CallCpuCharge cpu_charge(attempt.GetCgroup());
   const TimePoint start_time = Clock::now();
-  FF_ASSIGN_OR_RETURN(const std::shared_ptr<FurtherProcess> process, StartProcess(call, attempt));
+  FF_ASSIGN_OR_RETURN(const std::shared_ptr<TaskProcess> process, StartProcess(call, attempt));
   cpu_charge.ChargeWork(Clock::now() -
                         start_time);  // Most of it runs in other threads and in init.
   FF_RETURN_IF_ERROR(call.connection.SendReply());
@@ -85,7 +85,7 @@ absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* a
 }
 
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
-                            FurtherProcess* further_process) {
+                            TaskProcess* task_process) {
   FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
   FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
   policy.ShareTemporaryNames(attempt.GetTemporaryNames());
@@ -94,10 +94,10 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
       FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
                               std::move(policy), attempt.GetDescriptor().working_directory()));
   FF_RETURN_IF_ERROR(call.guest.CheckIsRunning());
-  if (further_process != nullptr) further_process->AddFileGuard();
-  const absl::Cleanup remove_guard = [further_process, &guard] {
-    if (further_process == nullptr) return;
-    further_process->RemoveFileGuard(
+  if (task_process != nullptr) task_process->AddFileGuard();
+  const absl::Cleanup remove_guard = [task_process, &guard] {
+    if (task_process == nullptr) return;
+    task_process->RemoveFileGuard(
         std::bind_front(&TemporaryEntries::RemoveEntries, guard.GetTemporaryEntries()));
   };
   FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
@@ -105,10 +105,10 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
   CallCpuCharge cpu_charge(attempt.GetCgroup());
   absl::Status status = guard.ServeNotifications([&] { cpu_charge.ThrottleThread(); });
   if (status.ok()) return status;
-  if (further_process == nullptr) {
+  if (task_process == nullptr) {
     attempt.Kill({std::string(status.message()), /*is_retriable=*/false});
   } else {
-    further_process->KillNamespace(MakeGuestError(EPERM, status.message()));
+    task_process->KillNamespace(MakeGuestError(EPERM, status.message()));
   }
   return absl::OkStatus();
 }

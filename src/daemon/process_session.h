@@ -10,10 +10,10 @@ namespace flockfork {
 // Operation::kStartProcess, from the clone of `attempt`.
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt);
 
-// Operation::kForbidFileOutput, from `further_process` of `attempt`, or if that is null from its
+// Operation::kForbidFileOutput, from `task_process` of `attempt`, or if that is null from its
 // clone.
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
-                            FurtherProcess* further_process);
+                            TaskProcess* task_process);
 
 // Operation::kOpenScratchFile. `attempt` is null unless the caller is its clone.
 absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* attempt);

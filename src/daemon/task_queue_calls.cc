@@ -1,7 +1,7 @@
 #include "daemon/task_queue_calls.h"
 
-#include "base/task_protocol.h"
 #include "cluster/guest_error.h"
+#include "protocol/task_protocol.h"
 
 namespace flockfork {
 

@@ -4,9 +4,9 @@
 
 #include "base/fd_wait.h"
 #include "base/unique_fd.h"
-#include "deployment/certificates.h"
-#include "deployment/etcd_cluster.h"
+#include "certificates/certificates.h"
 #include "doctor/diagnosis.h"
+#include "etcd_member/etcd_cluster.h"
 #include "slurm/job_query.h"
 
 namespace flockfork {

@@ -1,8 +1,8 @@
-#include "base/cgroup_delegation.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
 #include "doctor/diagnosis.h"
 #include "local/pool_layout.h"
+#include "system/cgroup_delegation.h"
 
 namespace flockfork {
 namespace {

@@ -12,11 +12,11 @@
 #include <array>
 #include <cstring>
 
-#include "base/clone_userfaultfds.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "doctor/diagnosis.h"
 #include "local/network.h"
+#include "memory/clone_userfaultfds.h"
 
 namespace flockfork {
 namespace {

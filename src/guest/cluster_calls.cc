@@ -395,7 +395,7 @@ void ff_close_cluster(ff_cluster* cluster) {
     // Best effort: the daemon also ends the membership when the parent exits.
     const CallResult result =
         AttemptCall(*handle, {.operation = Operation::kCloseCluster}, Deadline(kReplyGraceMs));
-    NoteParentHandleClosed(handle->grant.fork_id, result.error == 0);
+    RecordParentHandleClosed(handle->grant.fork_id, result.error == 0);
   }
 }
 

@@ -3,9 +3,9 @@
 
 #include <sys/types.h>
 
-#include "base/guest_protocol.h"
 #include "flockfork.h"
 #include "guest/task_sessions.h"
+#include "protocol/guest_protocol.h"
 
 struct ff_cluster {
   flockfork::guest_protocol::ForkGrant grant;

@@ -4,9 +4,9 @@
 
 #include <cstddef>
 
-#include "base/guest_protocol.h"
 #include "base/unique_fd.h"
 #include "guest/deadline.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork::guest {
 

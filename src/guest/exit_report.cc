@@ -11,11 +11,11 @@
 #include <cstring>
 #include <string_view>
 
-#include "base/release_marker.h"
-#include "base/task_protocol.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/malloc_ptr.h"
+#include "protocol/release_marker.h"
+#include "protocol/task_protocol.h"
 
 namespace flockfork::guest {
 namespace {
@@ -88,7 +88,7 @@ extern "C" void ff_set_confirmation_marker(const char* fork_id) {
 }
 
 // ff_fork calls this under its lock.
-void NoteParentHandleOpened(const char* fork_id) {
+void RecordParentHandleOpened(const char* fork_id) {
   HandleEntry* entry = FindEntry(/*is_open=*/false);
   if (entry == nullptr) {
     entry = AllocateZeroed<HandleEntry>().release();
@@ -100,7 +100,7 @@ void NoteParentHandleOpened(const char* fork_id) {
   entry->owner_key = GetProcessKey();
 }
 
-void NoteParentHandleClosed(const char* fork_id, bool has_daemon_answered) {
+void RecordParentHandleClosed(const char* fork_id, bool has_daemon_answered) {
   if (!has_daemon_answered) SetReleaseMarker(fork_id);
   const auto has_fork_id = [&](const HandleEntry& entry) {
     return strcmp(entry.fork_id, fork_id) == 0;

@@ -5,7 +5,7 @@
 namespace flockfork::guest {
 
 // Call when this process has obtained a parent's handle, and when it has closed one.
-void NoteParentHandleOpened(const char* fork_id);
-void NoteParentHandleClosed(const char* fork_id, bool has_daemon_answered);
+void RecordParentHandleOpened(const char* fork_id);
+void RecordParentHandleClosed(const char* fork_id, bool has_daemon_answered);
 
 }  // namespace flockfork::guest

@@ -12,11 +12,11 @@
 #include <cstring>
 #include <iterator>
 
-#include "base/file_delegation.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/last_error.h"
 #include "guest/malloc_ptr.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork::guest {
 namespace {

@@ -96,7 +96,7 @@ class ForkExchange {
     if (error != 0) return error;
     // Under the lock, or the clones of the next fork could take the handle for their own.
     handle = MakeHandle(grant_);
-    if (grant_.member_id == guest_protocol::kParentId) NoteParentHandleOpened(grant_.fork_id);
+    if (grant_.member_id == guest_protocol::kParentId) RecordParentHandleOpened(grant_.fork_id);
     return 0;
   }
 

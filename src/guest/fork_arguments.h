@@ -1,8 +1,8 @@
 // Checks the arguments of ff_fork_with_attributes, and converts them for the daemon.
 #pragma once
 
-#include "base/guest_protocol.h"
 #include "flockfork.h"
+#include "protocol/guest_protocol.h"
 #include "slurm/default_clone_hosts.h"
 
 namespace flockfork::guest {

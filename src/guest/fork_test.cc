@@ -5,10 +5,10 @@
 #include <future>
 #include <string>
 
-#include "base/guest_protocol.h"
 #include "base/page.h"
 #include "base/socket_io.h"
 #include "flockfork.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {

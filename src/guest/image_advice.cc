@@ -14,9 +14,9 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/image_mapping.h"
 #include "guest/hints.h"
 #include "guest/own_mappings.h"
+#include "memory/image_mapping.h"
 #include "process/guard_advice.h"
 
 namespace flockfork {

@@ -4,8 +4,8 @@
 #include <cstdio>
 #include <cstring>
 
-#include "base/guest_protocol.h"
 #include "flockfork.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork::guest {
 namespace {

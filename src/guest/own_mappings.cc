@@ -14,8 +14,8 @@
 #include <optional>
 #include <utility>
 
-#include "base/image_mapping.h"
-#include "base/userfaultfd_requests.h"
+#include "memory/image_mapping.h"
+#include "memory/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <array>
 
-#include "base/task_protocol.h"
 #include "guest/daemon_connection.h"
+#include "protocol/task_protocol.h"
 
 namespace flockfork::guest {
 

@@ -9,9 +9,9 @@
 #include <csignal>
 #include <map>
 
-#include "base/service_notification.h"
 #include "base/text_file.h"
 #include "local/private_socket.h"
+#include "system/service_notification.h"
 
 namespace flockfork {
 namespace {

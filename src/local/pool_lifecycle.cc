@@ -7,10 +7,10 @@
 
 #include "base/descriptor_limit.h"
 #include "base/machine.h"
+#include "certificates/certificates.h"
+#include "certificates/host_config.h"
 #include "config/daemon_config.h"
-#include "deployment/certificates.h"
-#include "deployment/etcd_member.h"
-#include "deployment/host_config.h"
+#include "etcd_member/etcd_member.h"
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
 #include "local/for_each_node.h"

@@ -14,14 +14,14 @@
 #include <iostream>
 #include <set>
 
-#include "base/cgroup_delegation.h"
-#include "base/service_notification.h"
 #include "base/socket_io.h"
 #include "base/subprocess.h"
-#include "deployment/host_config.h"
-#include "deployment/member_files.h"
+#include "certificates/host_config.h"
+#include "etcd_member/member_files.h"
 #include "local/node_processes.h"
 #include "local/private_socket.h"
+#include "system/cgroup_delegation.h"
+#include "system/service_notification.h"
 
 namespace flockfork {
 namespace {

@@ -1,29 +1,14 @@
-find_package(nlohmann_json REQUIRED)
-pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-pkg_check_modules(archive REQUIRED IMPORTED_TARGET libarchive)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
-
-add_subdirectory(input)
+pkg_check_modules(isal REQUIRED libisal)
 
 # The code that the command and the shim share.
-set(common_sources
-  collection/task_file_system.cc control_protocol.cc executable_file.cc file_checksum.cc
-  shim_config.cc task_output.cc)
-flockfork_add_library(map_common
-  SOURCES ${common_sources} LIBRARIES ff_map_input nlohmann_json::nlohmann_json PkgConfig::zstd)
-add_subdirectory(formats)
+set(common_sources collection/task_file_system.cc executable_file.cc)
+flockfork_add_library(map_common SOURCES ${common_sources} LIBRARIES ff_alignments)
 add_subdirectory(worker)
-add_subdirectory(sort)
 
-flockfork_list_sources(command_sources test_sources
-  EXCLUDE ${common_sources} formats input shim sort/encoder sort/worker tracer worker)
-list(FILTER test_sources EXCLUDE REGEX "^(formats|input|sort/worker|worker)/")
+flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} shim tracer worker)
+list(FILTER test_sources EXCLUDE REGEX "^worker/")
 flockfork_add_library(map
-  SOURCES ${command_sources}
-  LIBRARIES absl::time ff_admin_client ff_guest_calls ff_map_formats ff_map_proto ff_process
-    PkgConfig::archive)
-
-add_subdirectory(profiles)
+  SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls ff_map_common)
 
 # Empty files whose paths replace {1} and {2} for an input that has no path of its own.
 foreach(suffix 1.fastq 2.fastq 1.fasta 2.fasta)
@@ -36,7 +21,7 @@ file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources})
 # A process has one library for each soname, so a shared library of the shim would replace the
 # program's. The archives precede the shared libraries, which --as-needed then omits.
-foreach(name map_worker map_formats map_common map_input base)
+foreach(name map_worker map_common alignments map_protocol reads memory system base)
   target_link_libraries(flockfork_map PRIVATE $<TARGET_FILE:ff_${name}>)
 endforeach()
 foreach(name absl_statusor absl_status absl_strerror absl_cord absl_cordz_info absl_cord_internal
@@ -67,7 +52,7 @@ flockfork_install_target(flockfork_map)
 
 # The shim executes it, also in a container whose image has only glibc, so it comes with copies of its
 # other libraries. Unlike DT_RUNPATH, DT_RPATH also applies to their dependencies.
-add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc control_protocol.cc
+add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc
   shim/descriptors.cc shim/loaded_file_log.cc shim/private_heap.cc)
 target_link_libraries(flockfork-trace PRIVATE ff_map_common)
 target_link_options(flockfork-trace PRIVATE LINKER:--disable-new-dtags LINKER:--as-needed)

@@ -4,9 +4,9 @@
 
 #include <functional>
 
-#include "base/inherited_memory.h"
 #include "base/page.h"
 #include "base/time.h"
+#include "memory/inherited_memory.h"
 #include "proto/records.pb.h"
 
 namespace flockfork {

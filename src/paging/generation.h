@@ -8,10 +8,10 @@
 #include <stop_token>
 #include <vector>
 
-#include "base/clone_userfaultfds.h"
-#include "base/image_mapping.h"
-#include "base/page_source.h"
 #include "base/unique_fd.h"
+#include "memory/clone_userfaultfds.h"
+#include "memory/image_mapping.h"
+#include "memory/page_source.h"
 #include "paging/clone_memory.h"
 #include "proto/image.pb.h"
 #include "transport/peer_group.h"

@@ -5,7 +5,7 @@
 #include <bit>
 #include <span>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 
 namespace flockfork {
 

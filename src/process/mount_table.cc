@@ -8,9 +8,9 @@
 
 #include <algorithm>
 
-#include "base/procfs.h"
 #include "base/text_file.h"
 #include "process/mounts.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -10,9 +10,9 @@
 #include <fstream>
 #include <set>
 
-#include "base/procfs.h"
 #include "process/vdso.h"
 #include "process/xsave_area.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

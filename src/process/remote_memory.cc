@@ -10,8 +10,8 @@
 
 #include "base/fd_wait.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "process/raw_clone.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -11,8 +11,8 @@
 #include <thread>
 #include <utility>
 
-#include "base/procfs.h"
 #include "process/xsave_area.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

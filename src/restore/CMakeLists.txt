@@ -13,18 +13,12 @@ set_source_files_properties(embedded_code.S PROPERTIES
   COMPILE_DEFINITIONS CLONE_INIT_PATH="${CMAKE_CURRENT_BINARY_DIR}/clone_init"
   OBJECT_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/clone_init)
 
+flockfork_list_sources(sources test_sources EXCLUDE clone_init.cc)
 flockfork_add_library(restore
-  SOURCES clone_namespace.cc clone_process.cc collapse_filter.cc credential_restore.cc
-          descriptor_validation.cc
-          embedded_code.S fd_table.cc file_restore.cc image_restore.cc memory_restore.cc process_id.cc
-          process_restore.cc reopened_files.cc restorer.cc served_file_system.cc stop_waiter.cc
-          thread_restore.cc timer_signals.cc confinement_restore.cc mount_restore.cc mount_tree.cc
+  SOURCES ${sources} embedded_code.S
   LIBRARIES ff_checkpoint ff_process PkgConfig::fuse3)
 add_dependencies(ff_restore clone_init)
 
-flockfork_add_test(restore
-  SOURCES clone_process_test.cc descriptor_validation_test.cc mount_restore_test.cc
-    served_file_system_test.cc
-  LIBRARIES ff_restore)
+flockfork_add_test(restore SOURCES ${test_sources} LIBRARIES ff_restore)
 flockfork_add_fuzzer(descriptor_validation
   SOURCES descriptor_validation_fuzzer.cc LIBRARIES ff_restore)

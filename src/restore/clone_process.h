@@ -8,12 +8,12 @@
 #include <span>
 #include <vector>
 
-#include "base/clone_userfaultfds.h"
-#include "base/image_mapping.h"
-#include "base/page_source.h"
 #include "base/time.h"
+#include "memory/clone_userfaultfds.h"
+#include "memory/image_mapping.h"
+#include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
-#include "restore/clone_namespace.h"
+#include "restore/confinement/clone_namespace.h"
 
 namespace flockfork {
 

@@ -8,7 +8,7 @@
 
 #include <array>
 
-#include "base/image_mapping.h"
+#include "memory/image_mapping.h"
 #include "process/guard_advice.h"
 
 namespace flockfork {

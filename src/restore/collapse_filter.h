@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/image_mapping.h"
+#include "memory/image_mapping.h"
 #include "restore/restorer.h"
 
 namespace flockfork {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/page_source.h"
+#include "memory/page_source.h"
 #include "restore/fd_table.h"
 #include "restore/reopened_files.h"
 

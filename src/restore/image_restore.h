@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/image_mapping.h"
+#include "memory/image_mapping.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {

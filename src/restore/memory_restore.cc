@@ -8,8 +8,8 @@
 
 #include <algorithm>
 
-#include "base/paged_shared_memory.h"
-#include "base/userfaultfd_requests.h"
+#include "memory/paged_shared_memory.h"
+#include "memory/userfaultfd_requests.h"
 #include "process/guard_advice.h"
 #include "process/limits.h"
 #include "process/range_set.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/clone_userfaultfds.h"
-#include "base/image_mapping.h"
+#include "memory/clone_userfaultfds.h"
+#include "memory/image_mapping.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {

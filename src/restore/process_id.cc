@@ -4,9 +4,9 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
-#include "base/procfs.h"
 #include "base/random.h"
 #include "base/text_file.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -11,7 +11,6 @@
 
 #include <csignal>
 
-#include "base/procfs.h"
 #include "process/directory_identity.h"
 #include "process/kernel_signals.h"
 #include "process/kernel_time.h"
@@ -21,6 +20,7 @@
 #include "restore/file_restore.h"
 #include "restore/thread_restore.h"
 #include "restore/timer_signals.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

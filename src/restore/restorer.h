@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "base/page.h"
-#include "base/procfs.h"
 #include "process/tracee.h"
 #include "proto/descriptor.pb.h"
 #include "restore/stop_waiter.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -13,10 +13,10 @@
 #include <thread>
 
 #include "base/condition_variable.h"
-#include "base/procfs.h"
 #include "process/kernel_time.h"
 #include "process/mounts.h"
 #include "process/process_socket.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

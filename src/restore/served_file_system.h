@@ -3,9 +3,9 @@
 #include <functional>
 #include <memory>
 
-#include "base/page_source.h"
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {

@@ -12,7 +12,7 @@
 #include "base/pidfd.h"
 #include "base/test_support.h"
 #include "process/process_socket.h"
-#include "restore/clone_namespace.h"
+#include "restore/confinement/clone_namespace.h"
 #include "restore/test_descriptor.h"
 
 namespace flockfork {

@@ -12,7 +12,7 @@
 #include <cstring>
 
 #include "process/xsave_area.h"
-#include "restore/confinement_restore.h"
+#include "restore/confinement/confinement_restore.h"
 #include "restore/credential_restore.h"
 #include "restore/timer_signals.h"
 

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "base/guest_protocol.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <set>
 
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 #include "store/store_quota.h"
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "proto/index.pb.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 #include "store/fork_state.h"
 
 namespace flockfork {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 
 namespace flockfork {

@@ -10,8 +10,8 @@
 #include <string>
 
 #include "proto/records.pb.h"
-#include "store/etcd_client.h"
-#include "store/etcd_watcher.h"
+#include "store/etcd/etcd_client.h"
+#include "store/etcd/etcd_watcher.h"
 #include "store/fork_state.h"
 #include "store/image_listings.h"
 

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/parallel.h"
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/fork_catalog.h"
 #include "store/queue_store.h"
 #include "store/schema.h"

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "proto/index.pb.h"
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/image_listings.h"
 #include "store/schema.h"
 

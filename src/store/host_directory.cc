@@ -8,9 +8,9 @@
 #include <set>
 
 #include "base/condition_variable.h"
-#include "store/cancelable_callback.h"
-#include "store/etcd_requests.h"
-#include "store/etcd_watcher.h"
+#include "store/etcd/cancelable_callback.h"
+#include "store/etcd/etcd_requests.h"
+#include "store/etcd/etcd_watcher.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"
 

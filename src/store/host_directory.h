@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "proto/records.pb.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 #include "store/host_status.h"
 
 namespace flockfork {

@@ -6,8 +6,8 @@
 #include "base/sleep.h"
 #include "base/status.h"
 #include "metrics/metrics.h"
+#include "store/etcd/lease_renewer.h"
 #include "store/host_catalog.h"
-#include "store/lease_renewer.h"
 #include "store/store_quota.h"
 
 namespace flockfork {

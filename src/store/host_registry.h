@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "proto/records.pb.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

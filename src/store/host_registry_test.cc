@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "proto/index.pb.h"
-#include "store/etcd_requests.h"
-#include "store/etcd_watcher.h"
+#include "store/etcd/etcd_requests.h"
+#include "store/etcd/etcd_watcher.h"
 #include "store/fork_store.h"
 #include "store/host_catalog.h"
 #include "store/host_directory.h"

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "proto/index.pb.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

@@ -1,6 +1,6 @@
 #include "store/job_catalog.h"
 
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 
 namespace flockfork {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "proto/jobs.pb.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 
 namespace flockfork {

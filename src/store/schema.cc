@@ -2,7 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
-#include "base/guest_protocol.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 

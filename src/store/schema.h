@@ -5,9 +5,9 @@
 #include <string>
 
 #include "base/status.h"
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
+#include "store/etcd/record_checksum.h"
 #include "store/fork_state.h"
-#include "store/record_checksum.h"
 
 namespace flockfork {
 

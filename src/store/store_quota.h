@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "deployment/etcd_quota.h"
+#include "etcd_member/etcd_quota.h"
 #include "store/fork_catalog.h"
 #include "store/fork_store.h"
 #include "store/host_registry.h"

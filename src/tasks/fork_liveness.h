@@ -25,7 +25,7 @@ class ForkLiveness {
   // Whether the last check has reported a queue timeout without etcd. That fork may still start.
   bool HasUnconfirmedTimeout() const { return has_unconfirmed_timeout_; }
   // A worker shows that the wait for hosts has ended, even if etcd is unreachable later.
-  void NoteWorker() { has_started_ = true; }
+  void RecordWorker() { has_started_ = true; }
 
  private:
   void WatchQueuedFork(const ForkState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -52,7 +52,7 @@ absl::Status OutputQueue::MergeNewestBatch() {
 
 void OutputQueue::StoreMergedBatch(OutputBatch& batch) {
   std::shared_ptr<Payload> payload = store_->CopyPayload(batch.prefix, /*is_required=*/false);
-  if (!payload->IsStored()) return NoteStorageFull(payload->GetSize());
+  if (!payload->IsStored()) return RecordStorageFull(payload->GetSize());
   batch.payload = std::move(payload);
   std::string().swap(batch.prefix);
 }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "base/task_protocol.h"
+#include "protocol/task_protocol.h"
 #include "tasks/payload_store.h"
 #include "tasks/task_scheduler.h"
 
@@ -35,7 +35,7 @@ class OutputQueue {
   OutputBatch TakeBatch();
 
   // Storage counts as full until `size_bytes` fit, or the queue is empty.
-  void NoteStorageFull(uint64_t size_bytes) { missing_bytes_ = size_bytes; }
+  void RecordStorageFull(uint64_t size_bytes) { missing_bytes_ = size_bytes; }
   void RecheckStorage();
 
   OutputBacklog GetBacklog() const {

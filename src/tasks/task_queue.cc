@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admin/timeline/timeline_recorder.h"
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/receive_deadlock.h"
+#include "tasks/timeline/timeline_recorder.h"
 
 namespace flockfork {
 namespace {
@@ -245,7 +245,7 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
   const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
   workers_.emplace(worker_id, Worker{hello, stream});
   fork_ids_.insert(hello.fork_id);
-  liveness_.NoteWorker();
+  liveness_.RecordWorker();
   dismissed_clone_ids_.erase(hello.clone_id);
   isolation_deadline_ = TimePoint::max();
   start_lock.Release();
@@ -302,7 +302,7 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
 
   std::optional<TaskScheduler::FinalRun> run;
   if (!payload->IsStored()) {
-    if (scheduler_.IsUnfinished(header.task_id)) outputs_.NoteStorageFull(payload->GetSize());
+    if (scheduler_.IsUnfinished(header.task_id)) outputs_.RecordStorageFull(payload->GetSize());
     scheduler_.FailRun(worker_id, header.task_id, RunFailure::kReturned);
   } else if (header.type == FrameType::kFailure) {
     run = scheduler_.FailRun(worker_id, header.task_id, static_cast<RunFailure>(header.value));

@@ -5,14 +5,14 @@
 
 #include <thread>
 
-#include "admin/timeline/timeline_recorder.h"
 #include "base/random.h"
-#include "base/release_marker.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/release_markers.h"
+#include "protocol/release_marker.h"
 #include "rpc/channel_pool.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
+#include "tasks/timeline/timeline_recorder.h"
 
 namespace flockfork {
 namespace {

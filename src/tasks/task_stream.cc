@@ -5,7 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/status.h"
-#include "base/task_protocol.h"
+#include "protocol/task_protocol.h"
 
 namespace flockfork {
 namespace {

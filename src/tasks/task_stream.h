@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "base/guest_protocol.h"
+#include "protocol/guest_protocol.h"
 #include "rpc/tls_connection.h"
 #include "tasks/payload_store.h"
 

@@ -15,7 +15,7 @@ namespace flockfork {
 
 // The whole protocol for one host in one generation, free of threads, sockets and clocks. The
 // caller sets the time, passes events, and then calls RunDueActions. Not thread-safe. It must
-// outlive the tasks that it submits, whose `finish` functions are events too.
+// outlive the work items that it submits, whose `finish` functions are events too.
 class Peer {
  public:
   Peer(const TransportOptions& options, SessionConfig config, PeerIo& io, TimePoint now);

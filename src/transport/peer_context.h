@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "base/page_set.h"
 #include "base/time.h"
+#include "memory/page_set.h"
 #include "proto/transport.pb.h"
 #include "transport/counters.h"
 #include "transport/digest_table.h"

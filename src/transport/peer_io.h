@@ -16,9 +16,9 @@ namespace flockfork {
 inline constexpr Endpoint kMulticastDestination{};
 
 // Work that is too slow for the thread that runs the protocol, or that may block.
-struct Task {
+struct WorkItem {
   // The kinds have separate threads: reading the snapshot of a clone can wait for a page that a
-  // sink task delivers.
+  // sink work item delivers.
   enum class Kind { kRead, kWrite };
 
   Kind kind = Kind::kRead;
@@ -42,7 +42,7 @@ class PeerIo {
   virtual size_t GetSendQueueBytes() const = 0;
   virtual InterfaceCounters ReadInterfaceCounters() = 0;
   virtual void SetMulticastMembership(bool is_member) = 0;
-  virtual void SubmitTask(Task task) = 0;
+  virtual void SubmitWorkItem(WorkItem work_item) = 0;
   // Unique among all senders of a generation: a repeated ID would repeat nonces.
   virtual SenderId GenerateSenderId() = 0;
   virtual HostLinkUsage& GetLinkUsage() = 0;

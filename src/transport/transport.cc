@@ -235,16 +235,19 @@ class UdpSession final : public Session, private PeerIo {
                               [this] { transport_.ReadSocket(*multicast_socket_); });
   }
 
-  void SubmitTask(Task task) override {
-    WorkerPool& workers = task.kind == Task::Kind::kRead ? *read_workers_ : *write_workers_;
-    const bool is_urgent = task.is_urgent;
+  void SubmitWorkItem(WorkItem work_item) override {
+    WorkerPool& workers =
+        work_item.kind == WorkItem::Kind::kRead ? *read_workers_ : *write_workers_;
+    const bool is_urgent = work_item.is_urgent;
     workers.SubmitFunction(
-        [this, task = std::move(task)]() mutable {
-          task.run();
+        [this, work_item = std::move(work_item)]() mutable {
+          work_item.run();
           // A written page has woken its clone already, whereas one that was read has yet to be
           // sent.
-          const bool is_reply = task.is_urgent && task.kind == Task::Kind::kRead;
-          PostEvent([task = std::move(task)](Peer& /*peer*/) mutable { task.finish(); }, is_reply);
+          const bool is_reply = work_item.is_urgent && work_item.kind == WorkItem::Kind::kRead;
+          PostEvent(
+              [work_item = std::move(work_item)](Peer& /*peer*/) mutable { work_item.finish(); },
+              is_reply);
         },
         is_urgent);
   }

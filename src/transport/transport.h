@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/page.h"
-#include "base/page_source.h"
 #include "base/time.h"
+#include "memory/page_source.h"
 #include "transport/counters.h"
 #include "transport/options.h"
 #include "transport/page_sink.h"

@@ -41,7 +41,7 @@ static void compute_checksum(size_t million_step_count) {
   for (size_t step = 0; step < million_step_count * 1000000; ++step) checksum = checksum * 3 + step;
 }
 
-static int run_further_process(ff_cluster* cluster) {
+static int run_task_process(ff_cluster* cluster) {
   const int process_fd = ff_start_process(cluster, STDOUT_FILENO, STDERR_FILENO);
   EXPECT(process_fd >= 0);
   const int error = ff_wait_process(process_fd, NULL, -1);
@@ -57,7 +57,7 @@ static void run_three_processes(ff_cluster* cluster, size_t duration_ms) {
   const pid_t child_pid = fork();
   use_cpu_time(duration_ms);
   if (child_pid == 0 && write(ready_pipe[1], &byte, 1) == 1) wait_forever();
-  EXPECT(read(ready_pipe[0], &byte, 1) == 1 && run_further_process(cluster) == 0);
+  EXPECT(read(ready_pipe[0], &byte, 1) == 1 && run_task_process(cluster) == 0);
 }
 
 static void run_unbounded_mode(const char* mode, size_t amount) {
@@ -112,9 +112,9 @@ static void run_clone(ff_cluster* cluster, const char* mode, size_t amount) {
   } else if (strcmp(mode, "three-processes") == 0) {
     run_three_processes(cluster, amount);
   } else if (strcmp(mode, "large-process") == 0) {
-    EXPECT(run_further_process(cluster) != 0 && puts(ff_get_last_error()) >= 0);
+    EXPECT(run_task_process(cluster) != 0 && puts(ff_get_last_error()) >= 0);
   } else if (strcmp(mode, "start-processes") == 0) {
-    while (amount-- > 0) EXPECT(run_further_process(cluster) == 0);
+    while (amount-- > 0) EXPECT(run_task_process(cluster) == 0);
   } else if (strcmp(mode, "compute") == 0) {
     compute_checksum(amount);
   } else if (strcmp(mode, "unlinked-file") == 0) {

@@ -3,7 +3,7 @@
 from local_pool import wait_until
 
 
-def test_fork_below_a_further_process_stays_within_the_clone_hosts(shared_pool):
+def test_fork_below_a_task_process_stays_within_the_clone_hosts(shared_pool):
     shared_pool.run_guest("fork_below_process")
 
 

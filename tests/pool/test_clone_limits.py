@@ -136,7 +136,7 @@ def test_unbounded_forks_leave_processes_to_others(pool):
         assert pool.run_consumer(uid, "three-processes", 1)["state"] == "succeeded"
 
 
-def test_further_process_fails_alone(pool):
+def test_task_process_fails_alone(pool):
     parent, fork_id = pool.start_consumer(FIRST_UID, "large-process", 100, 64)
     assert parent.wait(120) == 0
     assert "exceeded the 64 MiB" in pool.run_command("logs", fork_id).stdout

@@ -20,7 +20,7 @@ sys.stdout.write(text)
 """
 
 
-def test_inspect_counts_descendants_and_further_processes_but_not_the_image(shared_pool):
+def test_inspect_counts_descendants_and_task_processes_but_not_the_image(shared_pool):
     parent = shared_pool.run_guest("consume_resources", "three-processes", 700, 0, 300)
     fork_id = parent.stdout.strip()
     [clone] = shared_pool.read_json("inspect", fork_id)["members"]

@@ -8,7 +8,7 @@
 namespace flockfork::simulator {
 namespace {
 
-constexpr Duration kTaskLatency = 30us;
+constexpr Duration kWorkItemLatency = 30us;
 
 // Whether `page` belongs to a fixed pseudo-random subset that has `fraction` of all pages.
 bool IsInSubset(PageIndex page, double fraction) {
@@ -153,30 +153,33 @@ InterfaceCounters Participant::ReadInterfaceCounters() {
   return simulation_.GetPort(host_).interface_counters;
 }
 
-void Participant::SubmitTask(Task task) {
-  const auto finish_at = [this](TimePoint time, Task task) {
-    simulation_.ScheduleOnHost(host_, time, [this, task = std::move(task)]() mutable {
+void Participant::SubmitWorkItem(WorkItem work_item) {
+  const auto finish_at = [this](TimePoint time, WorkItem work_item) {
+    simulation_.ScheduleOnHost(host_, time, [this, work_item = std::move(work_item)]() mutable {
       RunEvent([&](Peer& /*peer*/) {
-        task.run();
-        task.finish();
+        work_item.run();
+        work_item.finish();
       });
     });
   };
   if (const std::optional<CpuConfig>& cpu = simulation_.config_.cpu) {
-    const Duration duration = GetTransmissionTime(task.size_bytes, cpu->worker_bytes_per_second);
+    const Duration duration =
+        GetTransmissionTime(work_item.size_bytes, cpu->worker_bytes_per_second);
     simulation_.GetCpuScheduler(host_).SubmitJob(
-        simulation_.hosts_[host_].worker_thread, [=, this, task = std::move(task)]() mutable {
-          finish_at(simulation_.events_.GetTime() + duration, std::move(task));
+        simulation_.hosts_[host_].worker_thread,
+        [=, this, work_item = std::move(work_item)]() mutable {
+          finish_at(simulation_.events_.GetTime() + duration, std::move(work_item));
           return duration;
         });
     return;
   }
   const TimePoint now = simulation_.events_.GetTime();
   const Duration duration =
-      GetTransmissionTime(task.size_bytes, simulation_.config_.worker_pool_bytes_per_second);
+      GetTransmissionTime(work_item.size_bytes, simulation_.config_.worker_pool_bytes_per_second);
   worker_idle_time_ = std::max(worker_idle_time_, now) + duration;
-  const TimePoint end_time = (task.is_urgent ? now + duration : worker_idle_time_) + kTaskLatency;
-  finish_at(end_time, std::move(task));
+  const TimePoint end_time =
+      (work_item.is_urgent ? now + duration : worker_idle_time_) + kWorkItemLatency;
+  finish_at(end_time, std::move(work_item));
 }
 
 SenderId Participant::GenerateSenderId() {
@@ -228,7 +231,7 @@ void Participant::AddPage(PageIndex page) {
   const TimePoint now = simulation_.events_.GetTime();
   fault_latencies_.push_back(now - *fault_time_);
   fault_time_.reset();
-  simulation_.ScheduleOnHost(host_, now + kTaskLatency, [this] { RunClone(); });
+  simulation_.ScheduleOnHost(host_, now + kWorkItemLatency, [this] { RunClone(); });
 }
 
 Simulation::Simulation(const SimulationConfig& config)

@@ -100,7 +100,7 @@ class Participant final : private PeerIo, private PageSink {
   size_t GetSendQueueBytes() const override;
   InterfaceCounters ReadInterfaceCounters() override;
   void SetMulticastMembership(bool is_member) override { is_in_multicast_group_ = is_member; }
-  void SubmitTask(Task task) override;
+  void SubmitWorkItem(WorkItem work_item) override;
   SenderId GenerateSenderId() override;
   HostLinkUsage& GetLinkUsage() override;
 

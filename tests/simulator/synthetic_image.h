@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "base/page_source.h"
+#include "memory/page_source.h"
 #include "transport/wire/bytes.h"
 
 namespace flockfork::simulator {

@@ -38,7 +38,9 @@ PROGRAMS_WITH_OWN_TEST = {
     "swapped_memory",
     "unfetched_futex",
 }
-PROGRAM_NAMES = sorted({path.stem for path in Path(__file__).parent.glob("*.c")})
+PROGRAM_NAMES = sorted(
+    path.stem for path in Path(__file__).parent.rglob("*.c") if path.parent.name != "libraries"
+)
 
 EXPECTED_REFUSALS = {
     "output_file": r"descriptor 3 \(/.*/output\) is open for writing, .*; close it before ff_fork",

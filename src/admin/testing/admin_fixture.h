@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "admin/host_context.h"
-#include "admin/parents/parent_service.h"
+#include "images/parent_service.h"
+#include "maintenance/host_context.h"
 #include "results/testing/test_pool.h"
 #include "store/fork_store.h"
 

@@ -7,9 +7,9 @@
 
 #include <algorithm>
 
-#include "base/procfs.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/refusal.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "base/procfs.h"
 #include "base/text_file.h"
 #include "checkpoint/confinement/confinement.h"
 #include "checkpoint/confinement/mount_plan.h"
@@ -18,6 +17,7 @@
 #include "process/file_identity.h"
 #include "process/limits.h"
 #include "process/mounts.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/procfs.h"
 #include "checkpoint/refusal.h"
 #include "process/limits.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -4,10 +4,10 @@
 #include <span>
 #include <vector>
 
-#include "base/equal_runs.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/memory/mapping_capture.h"
 #include "checkpoint/memory/page_map.h"
+#include "memory/equal_runs.h"
 
 namespace flockfork {
 

@@ -7,10 +7,10 @@
 #include <array>
 #include <cstring>
 
-#include "base/anonymous_mapping.h"
 #include "base/machine.h"
 #include "base/parallel.h"
 #include "checkpoint/byte_source.h"
+#include "memory/anonymous_mapping.h"
 
 namespace flockfork {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/procfs.h"
 #include "checkpoint/files/guest_file.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "checkpoint/refusal.h"
 #include "process/file_identity.h"
 #include "process/limits.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -5,13 +5,13 @@
 #include <optional>
 #include <tuple>
 
-#include "base/procfs.h"
 #include "checkpoint/files/growing_copy.h"
 #include "checkpoint/files/guest_file.h"
 #include "checkpoint/files/source_file.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/pause_copier.h"
 #include "process/range_set.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

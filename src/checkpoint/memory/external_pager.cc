@@ -8,11 +8,11 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/image_mapping.h"
 #include "base/pidfd.h"
 #include "base/time.h"
-#include "base/userfaultfd_requests.h"
 #include "checkpoint/refusal.h"
+#include "memory/image_mapping.h"
+#include "memory/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {

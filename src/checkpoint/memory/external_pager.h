@@ -5,8 +5,8 @@
 #include <optional>
 #include <span>
 
-#include "base/procfs.h"
 #include "base/unique_fd.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

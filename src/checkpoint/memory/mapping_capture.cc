@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
-#include "base/clone_userfaultfds.h"
-#include "base/image_mapping.h"
 #include "checkpoint/memory/page_map.h"
 #include "checkpoint/refusal.h"
+#include "memory/clone_userfaultfds.h"
+#include "memory/image_mapping.h"
 #include "process/file_identity.h"
 #include "process/limits.h"
 #include "process/remote_memory.h"

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "base/paged_shared_memory.h"
 #include "checkpoint/files/checked_source.h"
 #include "checkpoint/memory/page_map.h"
 #include "checkpoint/refusal.h"
+#include "memory/paged_shared_memory.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 // /proc/PID/map_files leads to the upper one. Neither maps nor stat(2) shows the difference.
 #pragma once
 
-#include "base/procfs.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -7,8 +7,8 @@
 #include <cstring>
 
 #include "base/page.h"
-#include "base/procfs.h"
 #include "checkpoint/byte_source.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/available_memory.h"
 #include "base/file_io.h"
 #include "checkpoint/byte_source.h"
+#include "system/available_memory.h"
 
 namespace flockfork {
 namespace {

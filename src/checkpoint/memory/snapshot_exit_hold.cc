@@ -9,11 +9,11 @@
 #include <future>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/sleep.h"
 #include "base/thread_start.h"
 #include "checkpoint/blocking_worker.h"
 #include "process/tracee.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

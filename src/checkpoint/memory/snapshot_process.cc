@@ -8,9 +8,9 @@
 #include "base/fd_wait.h"
 #include "base/file_io.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/confinement/confinement.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

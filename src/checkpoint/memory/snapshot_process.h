@@ -5,12 +5,12 @@
 #include <memory>
 
 #include "base/peer_identity.h"
-#include "base/procfs.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
 #include "checkpoint/memory/snapshot_exit_hold.h"
 #include "proto/descriptor.pb.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

@@ -3,9 +3,9 @@
 
 #include <span>
 
-#include "base/inherited_memory.h"
 #include "checkpoint/frozen_image.h"
 #include "checkpoint/memory/mapping_capture.h"
+#include "memory/inherited_memory.h"
 
 namespace flockfork {
 

@@ -10,15 +10,15 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/clone_userfaultfds.h"
 #include "base/machine.h"
-#include "base/procfs.h"
 #include "checkpoint/capture_request.h"
 #include "checkpoint/confinement/landlock.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/partial_transfer.h"
 #include "checkpoint/threads/thread_description.h"
+#include "memory/clone_userfaultfds.h"
 #include "process/limits.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

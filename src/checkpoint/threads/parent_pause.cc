@@ -9,10 +9,10 @@
 #include <set>
 #include <tuple>
 
-#include "base/procfs.h"
 #include "checkpoint/capture_request.h"
 #include "checkpoint/threads/guest_threads.h"
 #include "checkpoint/threads/thread_description.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -8,9 +8,9 @@
 #include <climits>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "checkpoint/agent/trampoline_frame.h"
 #include "checkpoint/agent/trampolines.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

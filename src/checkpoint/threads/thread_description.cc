@@ -7,13 +7,13 @@
 
 #include <cstring>
 
-#include "base/procfs.h"
 #include "checkpoint/confinement/landlock.h"
 #include "checkpoint/refusal.h"
 #include "checkpoint/threads/futex_pages.h"
 #include "process/limits.h"
 #include "process/vdso.h"
 #include "process/xsave_area.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

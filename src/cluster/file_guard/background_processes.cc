@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -8,10 +8,10 @@
 #include <climits>
 
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "cluster/file_guard/guest_path.h"
 #include "cluster/guest_error.h"
 #include "process/remote_memory.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

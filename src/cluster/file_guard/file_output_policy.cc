@@ -10,8 +10,8 @@
 #include <array>
 #include <climits>
 
-#include "base/guest_protocol.h"
 #include "cluster/guest_error.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {

@@ -11,8 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "base/file_delegation.h"
 #include "cluster/file_guard/temporary_names.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 

@@ -4,7 +4,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "base/guest_protocol.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {

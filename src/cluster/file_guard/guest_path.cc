@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "base/procfs.h"
 #include "checkpoint/confinement/confinement.h"
 #include "process/file_credentials.h"
 #include "process/mounts.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

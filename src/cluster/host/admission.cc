@@ -23,7 +23,7 @@ absl::Status Admission::Allocation::Resize(const Resources& demand, const ImageI
   current.memory_bytes += admission_.foreign_bytes_;
   next.memory_bytes += admission_.foreign_bytes_;
   if (absl::Status status = CheckCapacity(admission_.capacity_, current, next); !status.ok()) {
-    admission_.NoteRefusal(demand);
+    admission_.RecordRefusal(demand);
     return status;
   }
   FF_RETURN_IF_ERROR(CheckStandbyLimit(demand, image));
@@ -78,7 +78,7 @@ void Admission::Allocation::ApplyDemand(const Resources& demand, const ImageIden
   }
 }
 
-void Admission::NoteRefusal(const Resources& demand) {
+void Admission::RecordRefusal(const Resources& demand) {
   if (demand.clone_count == 0 || demand.memory_bytes > capacity_.memory_bytes ||
       (demand.memory_bytes < refused_clone_bytes_ && Clock::now() < refusal_expiry_time_)) {
     return;
@@ -94,7 +94,7 @@ void Admission::MeasureForeignBytes() {
   foreign_bytes_ = std::max(foreign_bytes_, get_unreserved_bytes_());
 }
 
-std::shared_ptr<void> Admission::NoteExitedClone() {
+std::shared_ptr<void> Admission::RecordExitedClone() {
   ++exited_clone_count_;
   return {this, [](Admission* admission) { --admission->exited_clone_count_; }};
 }

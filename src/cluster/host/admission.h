@@ -65,12 +65,12 @@ class Admission {
   Resources GetUsage() const;
 
   // While the result exists, one clone still holds its resources although its exit can be recorded.
-  std::shared_ptr<void> NoteExitedClone();
+  std::shared_ptr<void> RecordExitedClone();
   // Returns the load that a coordinator can expect from the records.
   uint32_t CountLiveClones() const;
 
  private:
-  void NoteRefusal(const Resources& demand) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RecordRefusal(const Resources& demand) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MeasureForeignBytes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Resources capacity_;

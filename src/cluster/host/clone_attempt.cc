@@ -66,8 +66,9 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
   const auto on_paging_failure = [this](const absl::Status& status) {
     // Without a source, every further attempt would block on the same pages.
     const bool is_source_lost = absl::IsUnavailable(status);
-    NoteFailure(is_source_lost ? DescribeSourceLoss(status)
-                               : AttemptOutcome{absl::StrCat("paging failed: ", status.message())});
+    RecordFailure(is_source_lost
+                      ? DescribeSourceLoss(status)
+                      : AttemptOutcome{absl::StrCat("paging failed: ", status.message())});
   };
   return process_->RestoreImage(
       std::move(image),
@@ -99,13 +100,13 @@ void CloneAttempt::ReleaseProcess() {
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});
 }
 
-absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProcess(int stdout_fd,
-                                                                                  int channel_fd) {
-  auto further = RestoreFurtherProcess(stdout_fd);
+absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::StartTaskProcess(int stdout_fd,
+                                                                            int channel_fd) {
+  auto further = RestoreTaskProcess(stdout_fd);
   // A pause of the host aborts a restore, which has had no effect yet.
   for (int try_count = 1; try_count < kMaxRestoreTries && absl::IsAborted(further.status());
        ++try_count) {
-    further = RestoreFurtherProcess(stdout_fd);
+    further = RestoreTaskProcess(stdout_fd);
   }
   FF_RETURN_IF_ERROR(further.status());
   const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
@@ -114,11 +115,12 @@ absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::StartFurtherProces
   return further;
 }
 
-absl::StatusOr<std::shared_ptr<FurtherProcess>> CloneAttempt::RestoreFurtherProcess(int stdout_fd) {
-  FF_ASSIGN_OR_RETURN(std::shared_ptr<FurtherProcess> further, further_processes_.CreateProcess());
+absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(int stdout_fd) {
+  FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> further, task_processes_.CreateProcess());
   const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
     if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
-    process.NoteFailure(MakeGuestError(ECHILD, absl::StrCat("paging failed: ", status.message())));
+    process.RecordFailure(
+        MakeGuestError(ECHILD, absl::StrCat("paging failed: ", status.message())));
   };
   RestoredProcess& process = further->GetProcess();
   FF_RETURN_IF_ERROR(
@@ -137,7 +139,7 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
   if (outcome.is_retriable)
     outcome.failure_reason = process_->ExplainFailure(outcome.failure_reason);
   MeasureUsage();
-  further_processes_.KillProcesses();
+  task_processes_.KillProcesses();
   GetMember()->CancelCommit();
   if (outcome.is_source_timeout) {
     outcome.is_retriable =
@@ -153,7 +155,7 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
   WaitForNamespaceHolds(outcome, on_hold);
   process_->KillNamespace();
   log_->FinishLog();
-  std::shared_ptr<void> exit_note = context_.admission.NoteExitedClone();
+  std::shared_ptr<void> exit_note = context_.admission.RecordExitedClone();
   RecordOutcome(outcome, /*has_exited=*/true);
   GetMetrics().running_clones.Decrement();
   return exit_note;
@@ -187,7 +189,7 @@ void CloneAttempt::WaitForNamespaceHolds(const AttemptOutcome& outcome,
 }
 
 ProcessUsage CloneAttempt::MeasureProcesses() {
-  ProcessUsage total = further_processes_.MeasureUsage();
+  ProcessUsage total = task_processes_.MeasureUsage();
   total.private_bytes += process_->MeasureUsage().private_bytes;
   const ProcessUsage peak = process_->GetPeakUsage();
   return {total.cpu_us + peak.cpu_us, std::max(total.private_bytes, peak.private_bytes)};
@@ -285,7 +287,7 @@ void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited)
 }
 
 void CloneAttempt::Kill(AttemptOutcome outcome) {
-  NoteFailure(std::move(outcome));
+  RecordFailure(std::move(outcome));
   process_->KillNamespace();
 }
 
@@ -304,7 +306,7 @@ void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_kill
 }
 
 // Precedes the kill that closes the pipe, so that truncated output is never taken for complete.
-void CloneAttempt::NoteFailure(AttemptOutcome outcome) {
+void CloneAttempt::RecordFailure(AttemptOutcome outcome) {
   const absl::MutexLock lock(&mutex_);
   spares_snapshots_ = false;
   if (!kill_outcome_) kill_outcome_ = std::move(outcome);

@@ -9,8 +9,8 @@
 #include "base/condition_variable.h"
 #include "cluster/cluster_context.h"
 #include "cluster/file_guard/temporary_names.h"
-#include "cluster/host/further_process.h"
 #include "cluster/host/restored_process.h"
+#include "cluster/host/task_process.h"
 #include "cluster/member/local_member.h"
 #include "cluster/member/member_rules.h"
 #include "results/clone_log.h"
@@ -40,7 +40,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Lets the clone return from ff_fork as its member. WaitAndRecordExit reports a failure.
   void ReleaseProcess();
   // Also commits standard output if that is the result. Retries the store until it succeeds.
-  // Returns the result of Admission::NoteExitedClone.
+  // Returns the result of Admission::RecordExitedClone.
   // Calls `on_hold` if the namespace outlives the clone; see HoldNamespace.
   std::shared_ptr<void> WaitAndRecordExit(const std::function<void()>& on_hold);
 
@@ -61,10 +61,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   // Restores and releases a further process, which must not outlive this object. It is killed when
   // the clone ends.
-  absl::StatusOr<std::shared_ptr<FurtherProcess>> StartFurtherProcess(int stdout_fd,
-                                                                      int channel_fd);
+  absl::StatusOr<std::shared_ptr<TaskProcess>> StartTaskProcess(int stdout_fd, int channel_fd);
   std::weak_ptr<CloneCgroup> GetCgroup() const { return cgroup_; }
-  const FurtherProcessSet& GetFurtherProcesses() const { return further_processes_; }
+  const TaskProcessSet& GetTaskProcesses() const { return task_processes_; }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
 
   // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
@@ -78,9 +77,9 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<void> HoldNamespace();
 
  private:
-  void NoteFailure(AttemptOutcome outcome);
+  void RecordFailure(AttemptOutcome outcome);
   ProcessUsage MeasureProcesses();
-  absl::StatusOr<std::shared_ptr<FurtherProcess>> RestoreFurtherProcess(int stdout_fd);
+  absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd);
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   bool RunExitHandler(const std::string& failure_reason);
@@ -98,7 +97,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   int64_t started_unix_us_ = 0;
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
-  FurtherProcessSet further_processes_;
+  TaskProcessSet task_processes_;
   TemporaryNames temporary_names_;
 
   mutable absl::Mutex mutex_;

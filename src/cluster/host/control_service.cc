@@ -1,10 +1,10 @@
 #include "cluster/host/control_service.h"
 
-#include "base/release_marker.h"
 #include "base/status.h"
 #include "cluster/control/call_tree.h"
 #include "cluster/host/release_markers.h"
 #include "cluster/launch/host_selector.h"
+#include "protocol/release_marker.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"

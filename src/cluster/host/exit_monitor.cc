@@ -15,7 +15,7 @@
 #include <thread>
 
 #include "base/fd_wait.h"
-#include "base/kernel_version.h"
+#include "system/kernel_version.h"
 
 namespace flockfork {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <absl/strings/str_format.h>
 
-#include "base/guest_protocol.h"
 #include "cluster/member/messenger.h"
 #include "config/daemon_config.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 

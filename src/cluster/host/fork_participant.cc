@@ -137,7 +137,7 @@ absl::Status ForkParticipant::StartAttempt(const proto::ReleaseCloneRequest& req
   auto attempt = reservation_.TakeRestoredAttempt(request.assignment_revision());
   if (attempt == nullptr) return absl::NotFoundError(kMissingAttemptMessage);
 
-  view_->NoteExistence(request.assignment_revision());
+  view_->RecordExistence(request.assignment_revision());
   const MemberIdentity identity{.fork_id = fork_id_,
                                 .member_id = request.clone_id(),
                                 .attempt = request.attempt(),
@@ -212,10 +212,10 @@ void ForkParticipant::CloseParent() {
   if (parent_ != nullptr) parent_->CloseHandle();
 }
 
-void ForkParticipant::NoteParentExitStatus(const GuestProcess& process, int exit_status) {
+void ForkParticipant::RecordParentExitStatus(const GuestProcess& process, int exit_status) {
   const absl::MutexLock lock(&mutex_);
   if (parent_ != nullptr && process.MayActAs(parent_->GetProcess())) {
-    parent_->NoteExitStatus(exit_status);
+    parent_->RecordExitStatus(exit_status);
   }
 }
 

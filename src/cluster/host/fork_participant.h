@@ -55,7 +55,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   void AttachParent(const GuestProcess& process, const MemberIdentity& identity);
   void CloseParent();
   // No effect unless `process` is the parent.
-  void NoteParentExitStatus(const GuestProcess& process, int exit_status);
+  void RecordParentExitStatus(const GuestProcess& process, int exit_status);
   // True if the parent holds its handle on this host, and has or can get a result to read.
   bool HasUnreadResult() const;
 

@@ -62,7 +62,7 @@ std::shared_ptr<CloneAttempt> ForkTable::FindOwningAttempt(const GuestProcess& g
   const std::vector<ino_t> pid_namespaces = guest.ListNamespaces();
   for (const auto& participant : ListForks()) {
     for (const auto& attempt : participant->GetAttempts().ListAttempts()) {
-      if (attempt->GetFurtherProcesses().HasNamespace(pid_namespaces)) return attempt;
+      if (attempt->GetTaskProcesses().HasNamespace(pid_namespaces)) return attempt;
     }
   }
   return FindEnclosingAttempt(guest);

@@ -43,7 +43,7 @@ void ParentMember::CloseHandle() {
   if (close_event_.IsValid()) eventfd_write(close_event_.Get(), 1);
 }
 
-void ParentMember::NoteExitStatus(int exit_status) {
+void ParentMember::RecordExitStatus(int exit_status) {
   const absl::MutexLock lock(&mutex_);
   reported_wait_status_ = W_EXITCODE(exit_status, 0);
 }

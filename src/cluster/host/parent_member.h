@@ -33,7 +33,7 @@ class ParentMember {
 
   void CloseHandle();
   // `exit_status` is what the parent passed to exit(3). It counts if the kernel has no status.
-  void NoteExitStatus(int exit_status);
+  void RecordExitStatus(int exit_status);
 
  private:
   void RecordProgressUntilEnd(const std::stop_token& stop_token);

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/release_marker.h"
+#include "protocol/release_marker.h"
 
 namespace flockfork {
 

@@ -8,9 +8,9 @@
 
 #include "base/fd_wait.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/status.h"
 #include "restore/collapse_filter.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -104,11 +104,11 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   }
   FF_RETURN_IF_ERROR(inspection);
   FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones());
-  NoteStep("placed");
+  RecordStep("placed");
   const absl::Status placement = provisioner_->GetSelector().GetPlacementError();
   const auto reserve_hosts = [this] {
     absl::Status status = provisioner_->ReserveHosts();
-    NoteStep("reserved");
+    RecordStep("reserved");
     return status;
   };
   std::future<absl::Status> reservation;
@@ -135,7 +135,7 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   proto::PageGroup group;
   *group.mutable_servers() = record_.memory_servers();
   FF_RETURN_IF_ERROR(OpenImage(group));
-  NoteStep("captured");
+  RecordStep("captured");
   absl::StatusOr<ForkState> state;
   while (!(state = StartClones(channel, group)).ok()) {
     FF_RETURN_IF_ERROR(WaitForAdmission(state.status()));
@@ -288,7 +288,7 @@ absl::StatusOr<ForkState> ForkLaunch::StartClones(const GuestChannel& channel,
   // 2. Restore the clones up to their wait for an ID.
   FF_ASSIGN_OR_RETURN(const auto hosts,
                       provisioner_->RestoreClones(*image_, group, record_revision_));
-  NoteStep("restored");
+  RecordStep("restored");
 
   // 3. Assign the IDs, and commit the member list.
   if (!has_returned_) FF_RETURN_IF_ERROR(channel.announce_commit());
@@ -460,7 +460,7 @@ void ForkLaunch::StartCoordinator(ForkState state) {
 
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
-  NoteStep("committed");
+  RecordStep("committed");
   spdlog::info(
       "fork_id={} committed clone_count={} uid={} image_bytes={} unchanged_bytes={} delta_us={} "
       "pause_us={}{}",
@@ -481,7 +481,7 @@ absl::StatusOr<int64_t> ForkLaunch::WriteRecord(const proto::ForkRecord& record,
   }
 }
 
-void ForkLaunch::NoteStep(const char* name) {
+void ForkLaunch::RecordStep(const char* name) {
   absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
 }
 

@@ -64,7 +64,7 @@ class ForkLaunch {
 
   absl::StatusOr<int64_t> WriteRecord(const proto::ForkRecord& record, int64_t expected_revision,
                                       TimePoint deadline) const;
-  void NoteStep(const char* name);
+  void RecordStep(const char* name);
 
   const ClusterContext& context_;
   ForkTable& table_;

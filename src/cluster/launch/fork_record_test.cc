@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 #include "store/testing/test_etcd.h"
 

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "base/guest_protocol.h"
 #include "base/page.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 

@@ -53,7 +53,7 @@ std::optional<absl::Status> HostSelector::RunStep(TimePoint now) {
   if (is_expired) {
     for (const auto& [id, reservation] : reservations_) {
       if (reservation.stage == Stage::kRestoring) {
-        NoteFailure(reservation.host.name(), absl::DeadlineExceededError(""));
+        RecordFailure(reservation.host.name(), absl::DeadlineExceededError(""));
       }
     }
     return DescribeShortage(progress.arrived_count);
@@ -119,7 +119,8 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
       full_host_names_.insert(host_name);
     } else {
       full_host_names_.erase(host_name);
-      if (!absl::IsUnavailable(status) && !absl::IsAborted(status)) NoteFailure(host_name, status);
+      if (!absl::IsUnavailable(status) && !absl::IsAborted(status))
+        RecordFailure(host_name, status);
     }
     if (options_.may_queue && ++round_refusal_count_ >= GetMaxRefusalCount())
       candidates_.SetCandidates({});
@@ -143,7 +144,7 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
 }
 
 void HostSelector::HandleDecline(uint64_t reservation_id, uint32_t clone_count) {
-  candidates_.NoteDecline(std::move(reservations_.at(reservation_id).candidate), clone_count);
+  candidates_.RecordDecline(std::move(reservations_.at(reservation_id).candidate), clone_count);
   reservations_.erase(reservation_id);
 }
 
@@ -302,7 +303,7 @@ absl::Status HostSelector::EndRound(size_t available_count) {
   return DescribeShortage();
 }
 
-void HostSelector::NoteFailure(const std::string& host_name, const absl::Status& status) {
+void HostSelector::RecordFailure(const std::string& host_name, const absl::Status& status) {
   failed_host_names_.insert(host_name);
   if (absl::IsDeadlineExceeded(status)) {
     timed_out_round_numbers_.insert(round_number_);

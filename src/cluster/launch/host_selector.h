@@ -142,7 +142,7 @@ class HostSelector {
   void StartRestores(TimePoint now);
   void ReplaceSlowHosts(TimePoint now);
   bool IsPoolFull() const { return round_number_ > 1 || has_yielded_ || !full_host_names_.empty(); }
-  void NoteFailure(const std::string& host_name, const absl::Status& status);
+  void RecordFailure(const std::string& host_name, const absl::Status& status);
   size_t GetMaxRefusalCount() const;
   bool IsQueueFasterThanSlowHosts(TimePoint now) const;
   absl::Status EndRound(size_t available_count);

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "base/page_source.h"
+#include "memory/page_source.h"
 
 namespace flockfork {
 

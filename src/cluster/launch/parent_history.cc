@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/available_memory.h"
 #include "base/text_file.h"
 #include "checkpoint/delta/page_origins.h"
 #include "paging/cache/indirect_delta.h"
+#include "system/available_memory.h"
 
 namespace flockfork {
 namespace {

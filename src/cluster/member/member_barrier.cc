@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 #include "cluster/guest_error.h"
-#include "store/etcd_requests.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/schema.h"
 
 namespace flockfork {

@@ -7,8 +7,8 @@
 #include <span>
 #include <string>
 
-#include "base/guest_protocol.h"
 #include "proto/records.pb.h"
+#include "protocol/guest_protocol.h"
 #include "store/fork_state.h"
 
 namespace flockfork {

@@ -7,10 +7,10 @@
 #include <csignal>
 #include <map>
 
-#include "base/procfs.h"
 #include "cluster/member/member_rules.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/status.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -39,7 +39,7 @@ Candidate CandidateQueue::TakeNext() {
   return candidate;
 }
 
-void CandidateQueue::NoteDecline(Candidate candidate, uint32_t clone_count) {
+void CandidateQueue::RecordDecline(Candidate candidate, uint32_t clone_count) {
   ++decline_count_;
   prior_decline_counts_.push_back(std::exchange(candidate.prior_decline_count, 0) + 1);
   candidate.clone_count = clone_count;

@@ -28,7 +28,7 @@ class CandidateQueue {
   // Requires a candidate.
   Candidate TakeNext();
   // Puts back a host that has declined because it runs `clone_count` clones, more than was assumed.
-  void NoteDecline(Candidate candidate, uint32_t clone_count);
+  void RecordDecline(Candidate candidate, uint32_t clone_count);
 
  private:
   std::deque<Candidate> candidates_;

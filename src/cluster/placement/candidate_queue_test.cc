@@ -41,7 +41,7 @@ Outcome PlaceConcurrentForks(uint32_t fork_count) {
         uint32_t& clone_count = outcome.clone_counts[candidate.affinity_rank];
         if (clone_count > candidate.clone_count &&
             candidate.prior_decline_count < CandidateQueue::kMaxDeclineCount) {
-          queues[index].NoteDecline(candidate, clone_count);
+          queues[index].RecordDecline(candidate, clone_count);
           ++outcome.decline_count;
         } else {
           ++clone_count;
@@ -55,7 +55,7 @@ Outcome PlaceConcurrentForks(uint32_t fork_count) {
 
 TEST(CandidateQueueTest, ForkWithAtMostOneDeclineTakesTheTopOfTheRanking) {
   CandidateQueue queue = MakeQueue(/*seed=*/1);
-  queue.NoteDecline(queue.TakeNext(), /*clone_count=*/1);
+  queue.RecordDecline(queue.TakeNext(), /*clone_count=*/1);
   for (size_t index = 1; index <= kCloneCount; ++index) {
     EXPECT_EQ(queue.TakeNext().affinity_rank, index);
   }
@@ -79,7 +79,7 @@ TEST(CandidateQueueTest, TwoConcurrentForksStayNearTheTopOfTheRanking) {
 
 TEST(CandidateQueueTest, NeverDrawsABusierHostBeforeAnIdleOne) {
   CandidateQueue queue = MakeQueue(/*seed=*/1);
-  for (size_t index = 0; index < kHostCount / 2; ++index) queue.NoteDecline(queue.TakeNext(), 1);
+  for (size_t index = 0; index < kHostCount / 2; ++index) queue.RecordDecline(queue.TakeNext(), 1);
   for (size_t index = 0; index < kHostCount / 2; ++index) {
     EXPECT_EQ(queue.TakeNext().clone_count, 0);
   }

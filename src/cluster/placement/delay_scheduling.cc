@@ -13,7 +13,9 @@ Duration GetColdHostDelay(const CloneDemand& demand) {
 void RemoveColdCandidates(std::vector<Candidate>& candidates, size_t clone_count,
                           uint32_t elapsed_delay_count) {
   if (elapsed_delay_count >= kMaxDelayCount) return;
-  const auto is_cold = [](const Candidate& candidate) { return candidate.warmth == Warmth::kCold; };
+  const auto is_cold = [](const Candidate& candidate) {
+    return candidate.cache_affinity == CacheAffinity::kCold;
+  };
   if (candidates.size() - std::ranges::count_if(candidates, is_cold) >=
       clone_count * (elapsed_delay_count + 1)) {
     std::erase_if(candidates, is_cold);

@@ -67,7 +67,7 @@ HostImageListings ImagePublicationPolicy::TakeChanges(std::span<const ResidentIm
   return changes;
 }
 
-void ImagePublicationPolicy::NoteFailedWrite(const HostImageListings& changes) {
+void ImagePublicationPolicy::RecordFailedWrite(const HostImageListings& changes) {
   for (const auto& [affinity_key, listing] : changes) published_[affinity_key].Clear();
 }
 
@@ -91,7 +91,7 @@ TimePoint ImagePublisher::PublishChanges() {
       !changes.empty()) {
     const std::string& host_name = registry_.GetHost().name();
     if (!WriteImageListings(etcd_, host_name, lease_id_, changes, GetStoreDeadline()).ok()) {
-      policy_.NoteFailedWrite(changes);
+      policy_.RecordFailedWrite(changes);
       next_write_time_ = Clock::now() + kRetryInterval;
     }
   }

@@ -20,7 +20,7 @@ class ImagePublicationPolicy {
   // Returns the listings to write, as for WriteImageListings, and assumes that they are written.
   HostImageListings TakeChanges(std::span<const ResidentImage> images, TimePoint now);
   // Makes TakeChanges return the affinity keys of `changes` again.
-  void NoteFailedWrite(const HostImageListings& changes);
+  void RecordFailedWrite(const HostImageListings& changes);
 
  private:
   HostImageListings published_;

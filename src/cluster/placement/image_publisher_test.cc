@@ -50,7 +50,7 @@ TEST_F(ImagePublicationPolicyTest, WarmForkCausesNoWriteUnlessItLeavesAnotherIma
 TEST_F(ImagePublicationPolicyTest, FailedPutsAndDeletionsAreRepeated) {
   for (const auto& images : {std::vector<ResidentImage>{{.resident_bytes = 10}}, {}}) {
     ASSERT_TRUE(ReportImages(images));
-    policy_.NoteFailedWrite(changes_);
+    policy_.RecordFailedWrite(changes_);
     ASSERT_TRUE(ReportImages(images));
     EXPECT_EQ(changes_.at(0).image_count(), images.size());
     EXPECT_FALSE(ReportImages(images));

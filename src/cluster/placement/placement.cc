@@ -29,9 +29,9 @@ uint64_t GetResidentBytes(const proto::HostRecord& record, uint64_t affinity_key
   return 0;
 }
 
-Warmth GetWarmth(bool is_warm, bool is_recent) {
-  if (is_warm) return is_recent ? Warmth::kSameParent : Warmth::kSameIndex;
-  return is_recent ? Warmth::kUnreported : Warmth::kCold;
+CacheAffinity GetCacheAffinity(bool is_warm, bool is_recent) {
+  if (is_warm) return is_recent ? CacheAffinity::kSameParent : CacheAffinity::kSameIndex;
+  return is_recent ? CacheAffinity::kUnreported : CacheAffinity::kCold;
 }
 
 absl::Status CheckHostIsUsable(const proto::HostRecord& record, const PlacementRequest& request,
@@ -66,7 +66,7 @@ void DescribeLoad(const Resources& capacity, const HostUsage& usage,
 bool Candidate::IsPreferredTo(const Candidate& other) const {
   const auto get_rank = [](const Candidate& candidate) {
     return std::tie(candidate.is_last_resort, candidate.is_full, candidate.clone_count,
-                    candidate.warmth, candidate.free_core_count, candidate.affinity_rank);
+                    candidate.cache_affinity, candidate.free_core_count, candidate.affinity_rank);
   };
   return get_rank(*this) < get_rank(other);
 }
@@ -114,8 +114,8 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsa
     placement.candidates.push_back({
         .host = record.host(),
         .is_last_resort = request.last_resort_hosts.contains(name),
-        .warmth = GetWarmth(warm_hosts.contains(name),
-                            request.recent_hosts.contains(record.host().incarnation())),
+        .cache_affinity = GetCacheAffinity(
+            warm_hosts.contains(name), request.recent_hosts.contains(record.host().incarnation())),
         // Rendezvous hashing: a change of the pool moves only the affected hosts in the order.
         .affinity_rank = HashStably(absl::StrCat(request.affinity_key, "/", name)),
     });
@@ -125,7 +125,7 @@ Placement RankHosts(std::span<const proto::HostRecord> live_hosts, const PoolUsa
   std::ranges::sort(placement.candidates, &Candidate::IsPreferredTo);
   if (request.is_for_standby) {
     std::ranges::stable_sort(placement.candidates, {}, [](const Candidate& candidate) {
-      return std::pair(candidate.is_last_resort, candidate.warmth);
+      return std::pair(candidate.is_last_resort, candidate.cache_affinity);
     });
   }
   return placement;

@@ -29,11 +29,11 @@ struct PlacementRequest {
   HostNameSet allowed_hosts;  // Empty allows every host.
   absl::flat_hash_set<std::string> last_resort_hosts;
   bool is_refused_while_draining = false;  // Refers to the host that places the clones.
-  bool is_for_standby = false;             // A standby needs no cores, so warmth outranks load.
+  bool is_for_standby = false;  // A standby needs no cores, so cache affinity outranks load.
 };
 
 // What a host is expected to have of an image, from the most to the least.
-enum class Warmth {
+enum class CacheAffinity {
   kSameParent,
   kSameIndex,
   kUnreported,  // One of recent_hosts that has evicted the image, or has not published it yet.
@@ -46,7 +46,7 @@ struct Candidate {
   bool is_full = false;  // By the estimate, so the host may still accept.
   // UINT32_MAX for a clone that states its cores, which no other clone competes for.
   uint32_t clone_count = 0;
-  Warmth warmth = Warmth::kCold;
+  CacheAffinity cache_affinity = CacheAffinity::kCold;
   // Only for a clone that states its cores. The best fit leaves whole hosts to larger clones.
   uint64_t free_core_count = 0;
   uint64_t affinity_rank = 0;

@@ -42,7 +42,7 @@ TEST_F(PlacementTest, LoadOutranksAffinityAndLastResortOutranksLoad) {
   EXPECT_EQ(order[99], idle_order[1]);
 }
 
-TEST_F(PlacementTest, WarmthOutranksAffinityAndForAStandbyAlsoLoad) {
+TEST_F(PlacementTest, CacheAffinityOutranksAffinityRankAndForAStandbyAlsoLoad) {
   const auto add_image = [&](size_t host_index, uint64_t affinity_key, uint64_t resident_mib) {
     auto& index = *hosts_[host_index].mutable_images()->add_warm_indexes();
     index.set_affinity_key(affinity_key);

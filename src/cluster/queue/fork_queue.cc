@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "cluster/cluster_context.h"
 #include "cluster/queue/queue_evaluator.h"
-#include "store/cancelable_callback.h"
+#include "store/etcd/cancelable_callback.h"
 #include "store/host_registry.h"
 #include "store/queue_store.h"
 

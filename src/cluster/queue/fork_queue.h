@@ -12,7 +12,7 @@
 
 #include "base/step_thread.h"
 #include "cluster/queue/queue_request.h"
-#include "store/etcd_watcher.h"
+#include "store/etcd/etcd_watcher.h"
 
 namespace flockfork {
 

@@ -28,14 +28,14 @@ class HoldTimer {
 
   bool IsSuspended(const std::string& host_name, TimePoint now) const;
   // Call after each evaluation, also with the suspended holds.
-  void NoteHolds(const HostHolds& holds, TimePoint now);
+  void RecordHolds(const HostHolds& holds, TimePoint now);
   // Returns when the same holds need another evaluation.
   TimePoint GetNextChangeTime() const { return next_change_time_; }
 
  private:
   struct ForkTimer {
     // Returns when the hold must be evaluated again.
-    TimePoint NoteHold(uint64_t blocking_clone_count, TimePoint now);
+    TimePoint RecordHold(uint64_t blocking_clone_count, TimePoint now);
 
     Duration timeout = kInitialTimeout;
     uint64_t min_blocking_count = UINT64_MAX;  // Since the hold has started or resumed.

@@ -8,7 +8,7 @@
 
 #include "base/step_thread.h"
 #include "cluster/queue/queue_view.h"
-#include "store/etcd_watcher.h"
+#include "store/etcd/etcd_watcher.h"
 #include "store/host_directory.h"
 #include "store/image_listings.h"
 

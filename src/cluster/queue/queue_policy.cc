@@ -107,7 +107,7 @@ class Evaluation {
   bool IsNextHostCold(Contender& contender) {
     if (contender.request.placement.demand.image_bytes < kMinLargeImageBytes) return false;
     const Candidate* candidate = FindNextHost(contender);
-    return candidate != nullptr && candidate->warmth == Warmth::kCold;
+    return candidate != nullptr && candidate->cache_affinity == CacheAffinity::kCold;
   }
 
   const Candidate* FindNextHost(Contender& contender) {
@@ -225,7 +225,7 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
   });
   evaluation.ServeOverdueForks();
   evaluation.ServeUsers();
-  hold_timer_.NoteHolds(evaluation.GetHolds(), now);
+  hold_timer_.RecordHolds(evaluation.GetHolds(), now);
 
   std::map<size_t, proto::HostGrant> grants;
   uint64_t clone_count = 0;

@@ -335,9 +335,9 @@ TEST(QueuePolicyTest, OlderForkForOtherHostsHidesNoWideFork) {
 
 TEST(QueuePolicyTest, OnlyTheOldestHoldOnAHostSuspendsItsHolds) {
   HoldTimer timer;
-  timer.NoteHolds({{"1", {{"shared"}, 1}}}, TimePoint());
+  timer.RecordHolds({{"1", {{"shared"}, 1}}}, TimePoint());
   const TimePoint now = TimePoint() + HoldTimer::kInitialTimeout;
-  timer.NoteHolds({{"1", {{"shared"}, 1}}, {"2", {{"shared", "other"}, 1}}}, now);
+  timer.RecordHolds({{"1", {{"shared"}, 1}}, {"2", {{"shared", "other"}, 1}}}, now);
   EXPECT_TRUE(timer.IsSuspended("shared", now));
   EXPECT_FALSE(timer.IsSuspended("other", now));
 }

@@ -19,7 +19,7 @@ absl::StatusOr<UniqueFd> CloneCgroup::Leaf::OpenDirectory() const {
   if (index_ > 0) {
     FF_RETURN_IF_ERROR(clone_.further_cgroup_.Create({{"cgroup.subtree_control", "+memory"}}));
     if (const auto limit_bytes = clone_.cgroup_.ReadNumber("memory.max")) {
-      clone_.LimitFurtherProcesses(*limit_bytes);
+      clone_.LimitTaskProcesses(*limit_bytes);
     }
   }
   FF_RETURN_IF_ERROR(cgroup_.Create({{"memory.oom.group", "1"}}));
@@ -64,13 +64,13 @@ Cgroup CloneCgroup::GetLeafCgroup(int index) const {
 }
 
 void CloneCgroup::ApplyMemoryLimit(uint64_t limit_bytes) const {
-  LimitFurtherProcesses(limit_bytes);
+  LimitTaskProcesses(limit_bytes);
   cgroup_.SetMemoryLimit("memory.max", limit_bytes);
 }
 
 // The kernel can select a second victim before the memory of the first is free. Further processes
 // therefore reach a limit of their own first, at which the clone's first process is no candidate.
-void CloneCgroup::LimitFurtherProcesses(uint64_t clone_limit_bytes) const {
+void CloneCgroup::LimitTaskProcesses(uint64_t clone_limit_bytes) const {
   const uint64_t withheld_bytes =
       GetLeafCgroup(0).ReadUnreclaimableBytes() + clone_limit_bytes / 32;
   further_cgroup_.SetMemoryLimit("memory.max",

@@ -5,11 +5,11 @@
 #include <memory>
 #include <set>
 
-#include "base/cgroup.h"
 #include "base/machine.h"
 #include "base/unique_fd.h"
 #include "cluster/resources/daemon_cpu_account.h"
 #include "cluster/resources/process_usage.h"
+#include "system/cgroup.h"
 
 namespace flockfork {
 
@@ -58,7 +58,7 @@ class CloneCgroup {
 
  private:
   Cgroup GetLeafCgroup(int index) const;
-  void LimitFurtherProcesses(uint64_t clone_limit_bytes) const;
+  void LimitTaskProcesses(uint64_t clone_limit_bytes) const;
   std::string DescribeMemoryKill() const;
 
   const Cgroup cgroup_;

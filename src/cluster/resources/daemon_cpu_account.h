@@ -2,8 +2,8 @@
 
 #include <absl/synchronization/mutex.h>
 
-#include "base/cpu_share.h"
 #include "base/time.h"
+#include "system/cpu_share.h"
 
 namespace flockfork {
 

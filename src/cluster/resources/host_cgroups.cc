@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
-#include "base/cgroup_delegation.h"
-#include "base/procfs.h"
 #include "base/text_file.h"
 #include "cluster/resources/memory_shares.h"
+#include "system/cgroup_delegation.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/procfs.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/file_io.h"
 #include "base/unique_fd.h"
-#include "map/output/cleanup_process.h"
+#include "output/cleanup_process.h"
 
 namespace flockfork {
 namespace {

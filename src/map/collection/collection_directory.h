@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <set>
 
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

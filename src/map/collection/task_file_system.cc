@@ -8,7 +8,7 @@
 #include <cstdio>
 
 #include "base/socket_io.h"
-#include "map/file_checksum.h"
+#include "protocol/map/file_checksum.h"
 
 namespace flockfork {
 namespace {

@@ -6,9 +6,9 @@
 #include <set>
 #include <vector>
 
-#include "base/file_delegation.h"
 #include "base/unique_fd.h"
-#include "map/task_output.h"
+#include "protocol/file_delegation.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

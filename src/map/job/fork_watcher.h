@@ -1,7 +1,7 @@
 // Keeps a job's progress up to date with the records of its fork, until another fork replaces it.
 #pragma once
 
-#include "admin/admin_client.h"
+#include "client/admin_client.h"
 #include "map/job/job_state.h"
 
 namespace flockfork {

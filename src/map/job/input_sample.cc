@@ -7,7 +7,7 @@
 #include <numeric>
 #include <set>
 
-#include "map/input/cut_selector.h"
+#include "genomics/reads/cut_selector.h"
 
 namespace flockfork {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "map/input/task_cutter.h"
-#include "map/shim_config.h"
+#include "genomics/reads/task_cutter.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "map/input/test_input.h"
+#include "genomics/reads/test_input.h"
 
 namespace flockfork {
 namespace {

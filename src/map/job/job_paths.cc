@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "map/input/lane_paths.h"
-#include "map/output/output_path.h"
+#include "genomics/lanes/lane_paths.h"
+#include "output/output_path.h"
 
 namespace flockfork {
 namespace {

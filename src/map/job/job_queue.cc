@@ -4,8 +4,8 @@
 #include <iostream>
 #include <thread>
 
+#include "base/spool_file.h"
 #include "map/collection/collection_request.h"
-#include "map/input/spool_file.h"
 
 namespace flockfork {
 namespace {

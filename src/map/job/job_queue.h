@@ -3,12 +3,12 @@
 #include <map>
 #include <memory>
 
-#include "base/task_protocol.h"
 #include "flockfork.h"
+#include "genomics/reads/payload_spool.h"
 #include "guest/malloc_ptr.h"
-#include "map/input/payload_spool.h"
 #include "map/shared_state.h"
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
+#include "protocol/task_protocol.h"
 
 namespace flockfork {
 

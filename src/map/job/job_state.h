@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "flockfork.h"
-#include "map/input/task_cutter.h"
+#include "genomics/reads/task_cutter.h"
 #include "map/parent/job_parent.h"
 #include "map/shared_state.h"
 

@@ -9,12 +9,12 @@
 #include <iostream>
 #include <thread>
 
-#include "base/guest_protocol.h"
+#include "genomics/alignments/bam_lane.h"
+#include "genomics/alignments/encoder_files.h"
+#include "genomics/alignments/output_encoding.h"
+#include "genomics/lanes/lane_paths.h"
+#include "genomics/mergers/merged_files.h"
 #include "map/collection/collection_directory.h"
-#include "map/formats/bam_lane.h"
-#include "map/formats/encoder_files.h"
-#include "map/formats/output_encoding.h"
-#include "map/input/lane_paths.h"
 #include "map/job/fork_watcher.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
@@ -22,14 +22,14 @@
 #include "map/job/progress_display.h"
 #include "map/job/repeated_name_check.h"
 #include "map/job/sample_tasks.h"
+#include "map/job/sort_job.h"
 #include "map/job/task_collector.h"
-#include "map/mergers/merged_files.h"
-#include "map/output/cleanup_process.h"
-#include "map/output/output_path.h"
 #include "map/parent/opened_file_check.h"
 #include "map/resource_failure.h"
-#include "map/sort/sort_job.h"
 #include "map/stop_signals.h"
+#include "output/cleanup_process.h"
+#include "output/output_path.h"
+#include "protocol/guest_protocol.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
@@ -54,8 +54,8 @@ absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
   return file.IsStream();
 }
 
-map_protocol::ForkOrder MakeForkOrder(const MapOptions& options,
-                                      const ff_task_queue_address& queue_address) {
+map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
+                                          const ff_task_queue_address& queue_address) {
   map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
                                           queue_address};
   // A standby could not save a job that loses its queue with the parent's host.
@@ -150,7 +150,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     }
     FF_RETURN_IF_ERROR(StartMerge(program));
     FF_RETURN_IF_ERROR(StartClones(program));
-    if (!program.is_vouched() && !options_.allow_split_dependence) {
+    if (!program.is_split_safe() && !options_.allow_split_dependence) {
       FF_ASSIGN_OR_RETURN(split_check_,
                           RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
       RecordTime(&JobTimeline::split_check_end);
@@ -246,7 +246,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     FF_RETURN_IF_ERROR(CollectTaskOutputs(queue_, first_task_id, state_, merge, output_,
                                           std::bind_front(&MapJob::ConsumeTaskFile, this)));
     if (sort_ == nullptr) return absl::OkStatus();
-    const bool is_unchecked = options_.allow_split_dependence && !program.is_vouched();
+    const bool is_unchecked = options_.allow_split_dependence && !program.is_split_safe();
     return sort_->WriteSortedOutput(program.is_nondeterministic() ||
                                     split_check_.has_varying_records || is_unchecked);
   }
@@ -297,7 +297,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
 
   absl::StatusOr<std::string> ForkProgram(const ff_task_queue_address& queue_address) {
     FF_RETURN_IF_ERROR(CheckPreviousFork());
-    map_protocol::ForkOrder order = MakeForkOrder(options_, queue_address);
+    map_protocol::ForkCommand order = MakeForkCommand(options_, queue_address);
     if (!state_.ReadValue(&JobProgress::fork_id).empty())
       order.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
     FF_ASSIGN_OR_RETURN(std::string fork_id, parent_->ForkProgram(order));

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/admin_client.h"
+#include "client/admin_client.h"
 #include "map/parent/job_parent.h"
 
 namespace flockfork {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "admin/progress_publisher.h"
+#include "client/progress_publisher.h"
 #include "map/job/job_state.h"
 
 namespace flockfork {

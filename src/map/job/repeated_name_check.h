@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "map/input/task_cutter.h"
+#include "genomics/reads/task_cutter.h"
 
 namespace flockfork {
 

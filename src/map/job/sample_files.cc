@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "map/job/output_decoder.h"
-#include "map/mergers/merged_files.h"
+#include "genomics/alignments/output_decoder.h"
+#include "genomics/mergers/merged_files.h"
 
 namespace flockfork {
 namespace {

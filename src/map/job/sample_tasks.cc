@@ -1,8 +1,8 @@
 #include "map/job/sample_tasks.h"
 
-#include "map/job/output_decoder.h"
+#include "genomics/alignments/output_decoder.h"
+#include "genomics/alignments/output_merger.h"
 #include "map/job/sample_files.h"
-#include "map/output/output_merger.h"
 
 namespace flockfork {
 namespace {

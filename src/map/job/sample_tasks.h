@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "map/input/task_cutter.h"
+#include "genomics/reads/task_cutter.h"
 #include "map/job/job_queue.h"
 #include "map/job/split_check.h"
 #include "proto/map.pb.h"

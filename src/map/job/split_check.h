@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 #include "map/job/input_sample.h"
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

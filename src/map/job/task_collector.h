@@ -1,9 +1,9 @@
 #pragma once
 
+#include "genomics/alignments/output_merger.h"
 #include "map/job/job_queue.h"
 #include "map/job/job_state.h"
-#include "map/output/output_file.h"
-#include "map/output/output_merger.h"
+#include "output/output_file.h"
 
 namespace flockfork {
 

@@ -10,10 +10,10 @@
 #include <filesystem>
 
 #include "base/installation.h"
-#include "map/formats/bam_lane.h"
-#include "map/input/lane_paths.h"
-#include "map/profiles/argument_pattern.h"
-#include "map/substitute_errors.h"
+#include "genomics/alignments/bam_lane.h"
+#include "genomics/lanes/lane_paths.h"
+#include "genomics/profiles/argument_pattern.h"
+#include "protocol/map/substitute_errors.h"
 
 namespace flockfork {
 namespace {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/status.h"
-#include "map/profiles/profile_evaluation.h"
-#include "map/shim_config.h"
+#include "genomics/profiles/profile_evaluation.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -2,8 +2,8 @@
 
 #include <sys/socket.h>
 
-#include "map/control_protocol.h"
-#include "map/output/cleanup_process.h"
+#include "output/cleanup_process.h"
+#include "protocol/map/control_protocol.h"
 
 namespace flockfork {
 

@@ -3,9 +3,9 @@
 #include <set>
 #include <string>
 
-#include "map/control_protocol.h"
-#include "map/task_output.h"
 #include "proto/map.pb.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 
@@ -25,7 +25,7 @@ class JobParent {
 
   virtual absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() = 0;
   // Returns the ID of the fork.
-  virtual absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) = 0;
+  virtual absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) = 0;
 
   // Calls CompareWithParentFiles on the parent's host. Succeeds if the parent is lost.
   virtual absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) = 0;

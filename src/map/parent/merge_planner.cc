@@ -1,7 +1,7 @@
 #include "map/parent/merge_planner.h"
 
-#include "base/procfs.h"
-#include "map/mergers/merge_plan.h"
+#include "genomics/mergers/merge_plan.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

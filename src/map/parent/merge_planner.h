@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "map/profiles/profile_evaluation.h"
+#include "genomics/profiles/profile_evaluation.h"
 #include "proto/map.pb.h"
 
 namespace flockfork {

@@ -14,7 +14,7 @@
 #include <csignal>
 
 #include "base/text_file.h"
-#include "map/file_checksum.h"
+#include "protocol/map/file_checksum.h"
 
 namespace flockfork {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "genomics/profiles/process_description.h"
 #include "map/parent/job_parent.h"
-#include "map/profiles/process_description.h"
 
 namespace flockfork {
 

@@ -3,11 +3,11 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
-#include "map/input/program_batches.h"
-#include "map/mergers/merge_plan.h"
-#include "map/profiles/argument_pattern.h"
-#include "map/profiles/named_files.h"
-#include "map/substitute_errors.h"
+#include "genomics/mergers/merge_plan.h"
+#include "genomics/profiles/argument_pattern.h"
+#include "genomics/profiles/named_files.h"
+#include "genomics/reads/program_batches.h"
+#include "protocol/map/substitute_errors.h"
 
 namespace flockfork {
 namespace {
@@ -122,13 +122,13 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   }
   program.set_is_nondeterministic(std::ranges::count(parent.arguments, "--non-deterministic") > 0 ||
                                   !DescribeKnownDependence(parent, options).empty());
-  program.set_is_vouched(IsVouchedCommand(parent, options));
-  if (program.is_vouched()) return program;
+  program.set_is_split_safe(IsSplitSafeCommand(parent, options));
+  if (program.is_split_safe()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
   program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
   program.set_has_repeated_input(repeated_input.has_value());
   program.set_known_dependence(DescribeKnownDependence(parent, options));
-  program.set_may_reorder_lines(HasVouchedCommands(parent, options));
+  program.set_may_reorder_lines(HasSplitSafeCommands(parent, options));
   for (const uint64_t number : ListUnknownNumbers(parent, options)) {
     program.add_possible_limits(number);
   }

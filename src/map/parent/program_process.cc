@@ -10,8 +10,8 @@
 #include <filesystem>
 
 #include "base/text_file.h"
-#include "map/control_protocol.h"
-#include "map/inherited_path.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/inherited_path.h"
 
 namespace flockfork {
 namespace {

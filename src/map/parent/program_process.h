@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "base/subprocess.h"
 #include "base/unique_fd.h"
-#include "map/shim_config.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "base/procfs.h"
-#include "map/inherited_path.h"
+#include "protocol/map/inherited_path.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

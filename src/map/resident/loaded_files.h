@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
-#include "map/resident/file_log_format.h"
+#include "protocol/map/file_log_format.h"
 
 namespace flockfork {
 

@@ -5,9 +5,9 @@
 #include <numeric>
 #include <thread>
 
-#include "admin/framing.h"
-#include "map/output/stale_logs.h"
+#include "client/framing.h"
 #include "map/parent/opened_file_check.h"
+#include "output/stale_logs.h"
 
 namespace flockfork {
 namespace {
@@ -52,10 +52,10 @@ absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
   return program;
 }
 
-absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkOrder& order) {
+absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkCommand& order) {
   proto::ParentCall call;
-  call.set_fork_order(&order.parameters, sizeof order.parameters);
-  call.mutable_fork_order()->append(order.clone_hosts);
+  call.set_fork_command(&order.parameters, sizeof order.parameters);
+  call.mutable_fork_command()->append(order.clone_hosts);
   return CallParent(std::move(call));
 }
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "admin/admin_client.h"
+#include "client/admin_client.h"
 #include "map/parent/job_parent.h"
 
 namespace flockfork {
@@ -16,7 +16,7 @@ class RemoteParent : public JobParent {
       : client_({admin_socket_path}), name_(std::move(name)) {}
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
-  absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkOrder& order) override;
+  absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) override;
   absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) override;
   absl::Status FinishFileChecks() override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;

@@ -5,16 +5,16 @@
 #include <iostream>
 #include <thread>
 
-#include "admin/parents/parent_limits.h"
-#include "admin/parents/parent_listener.h"
-#include "base/guest_protocol.h"
-#include "base/procfs.h"
 #include "base/random.h"
-#include "map/output/cleanup_process.h"
-#include "map/output/stale_logs.h"
-#include "map/parent/held_program.h"
+#include "client/parent_limits.h"
+#include "client/parent_listener.h"
+#include "map/parent/suspended_program.h"
 #include "map/resident/loaded_files.h"
 #include "map/stop_signals.h"
+#include "output/cleanup_process.h"
+#include "output/stale_logs.h"
+#include "protocol/guest_protocol.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -30,8 +30,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
  public:
   ResidentParent(const ResidentParentOptions& options, ExpandedCommand command)
       : listener_(options.admin_socket_path, options.name, absl::StrJoin(options.command, " ")),
-        program_(std::make_shared<HeldProgram>(std::move(command), options.profile_options,
-                                               /*may_collect_files=*/true)) {}
+        program_(std::make_shared<SuspendedProgram>(std::move(command), options.profile_options,
+                                                    /*may_collect_files=*/true)) {}
 
   absl::Status ServeJobs(const CommandExecutor& execute) {
     FF_RETURN_IF_ERROR(listener_.ClaimName());
@@ -110,10 +110,10 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
       FF_ASSIGN_OR_RETURN(is_ready,
                           state_.WaitUntil(&State::description, Clock::now() + kPollInterval));
     }
-    if (call.fork_order().empty()) return *state_.ReadValue(&State::description);
+    if (call.fork_command().empty()) return *state_.ReadValue(&State::description);
     FF_RETURN_IF_ERROR(loaded_files_.CheckFilesAreUnchanged());
-    map_protocol::ForkOrder order;
-    order.clone_hosts = call.fork_order().substr(call.fork_order().copy(
+    map_protocol::ForkCommand order;
+    order.clone_hosts = call.fork_command().substr(call.fork_command().copy(
         reinterpret_cast<char*>(&order.parameters), sizeof order.parameters));
     // Unlike a job with a program of its own, this one can outlive the parent's host.
     order.parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
@@ -124,7 +124,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
   const uint64_t parent_id_ = GenerateRandom<uint64_t>() | 1;  // Never 0.
   ParentListener listener_;
   LoadedFiles loaded_files_;
-  const std::shared_ptr<HeldProgram> program_;
+  const std::shared_ptr<SuspendedProgram> program_;
   SharedState<State> state_;
 };
 

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "genomics/profiles/profile_evaluation.h"
 #include "map/parent/program_process.h"
-#include "map/profiles/profile_evaluation.h"
 
 namespace flockfork {
 

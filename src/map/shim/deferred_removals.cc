@@ -6,13 +6,13 @@
 
 #include <map>
 
-#include "base/file_delegation.h"
 #include "map/shim/call_restart.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/inherited_files.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/shim.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 

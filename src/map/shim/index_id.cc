@@ -8,7 +8,7 @@
 #include <cstring>
 #include <string_view>
 
-#include "base/index_id.h"
+#include "protocol/index_id.h"
 
 namespace flockfork {
 

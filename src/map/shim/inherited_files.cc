@@ -6,12 +6,12 @@
 #include <atomic>
 #include <map>
 
-#include "base/file_delegation.h"
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/merged_file_guard.h"
 #include "map/shim/private_heap.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

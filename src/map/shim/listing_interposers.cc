@@ -14,7 +14,6 @@
 #include <string>
 #include <vector>
 
-#include "base/file_delegation.h"
 #include "base/next_definition.h"
 #include "base/status.h"
 #include "base/unique_fd.h"
@@ -25,6 +24,7 @@
 #include "map/shim/python_caller.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 

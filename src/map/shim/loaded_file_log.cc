@@ -10,12 +10,12 @@
 #include <filesystem>
 #include <thread>
 
-#include "base/procfs.h"
 #include "base/time.h"
-#include "map/inherited_path.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/private_heap.h"
+#include "protocol/map/inherited_path.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

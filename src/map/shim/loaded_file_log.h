@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/status.h"
-#include "map/resident/file_log_format.h"
+#include "protocol/map/file_log_format.h"
 
 namespace flockfork {
 

@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/file_delegation.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 namespace {

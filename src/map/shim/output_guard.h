@@ -7,7 +7,7 @@
 #include "flockfork.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/worker_channel.h"
-#include "map/shim_config.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -8,7 +8,6 @@
 #include <cerrno>
 #include <optional>
 
-#include "base/file_delegation.h"
 #include "base/next_definition.h"
 #include "base/unique_fd.h"
 #include "map/shim/call_restart.h"
@@ -18,6 +17,7 @@
 #include "map/shim/shim.h"
 #include "map/shim/substitute_size.h"
 #include "map/shim/symbol_export.h"
+#include "protocol/file_delegation.h"
 
 namespace flockfork {
 

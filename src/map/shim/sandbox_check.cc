@@ -4,10 +4,10 @@
 #include <flockfork.h>
 #include <sys/wait.h>
 
-#include "base/guest_protocol.h"
 #include "base/pipe.h"
 #include "base/text_file.h"
-#include "map/shim_config.h"
+#include "protocol/guest_protocol.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -7,11 +7,11 @@
 #include <map>
 #include <thread>
 
-#include "base/procfs.h"
 #include "base/time.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/symbol_export.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 

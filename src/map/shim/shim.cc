@@ -11,17 +11,13 @@
 #include <csignal>
 #include <filesystem>
 
-#include "base/init_process.h"
-#include "base/procfs.h"
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
-#include "map/control_protocol.h"
+#include "genomics/alignments/encoder_files.h"
 #include "map/executable_file.h"
-#include "map/formats/encoder_files.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/executed_program.h"
-#include "map/shim/held_parent.h"
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_files.h"
 #include "map/shim/inherited_heap.h"
@@ -37,8 +33,12 @@
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/substitute_guard.h"
-#include "map/substitute_errors.h"
+#include "map/shim/suspended_parent.h"
 #include "map/worker/worker.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/substitute_errors.h"
+#include "system/init_process.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -83,7 +83,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
   FetchPolicy(map_protocol::Operation::kGetPolicy).IgnoreError();
-  if (policy_.is_vouched && was_stdout_redirected_at_start_) {
+  if (policy_.is_split_safe && was_stdout_redirected_at_start_) {
     ReportFailureAndExit(MakeRedirectionError(policy_));
   }
   const absl::StatusOr<bool> may_have_own_mounts = CheckSandbox();

@@ -9,15 +9,15 @@
 #include <vector>
 
 #include "flockfork.h"
-#include "map/control_protocol.h"
-#include "map/resident/file_log_format.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/executed_program.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim_thread.h"
 #include "map/shim/worker_channel.h"
-#include "map/shim_config.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/file_log_format.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

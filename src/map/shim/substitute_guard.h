@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/status.h"
-#include "map/shim_config.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 

@@ -1,7 +1,7 @@
 #include "map/shim/worker_channel.h"
 
 #include "base/socket_io.h"
-#include "map/control_protocol.h"
+#include "protocol/map/control_protocol.h"
 
 namespace flockfork {
 

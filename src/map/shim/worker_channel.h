@@ -4,7 +4,7 @@
 
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
-#include "map/worker/channel_protocol.h"
+#include "protocol/map/channel_protocol.h"
 
 namespace flockfork {
 

@@ -8,10 +8,10 @@
 
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
-#include "map/control_protocol.h"
-#include "map/inherited_path.h"
 #include "map/tracer/traced_call.h"
 #include "map/tracer/tracer_command.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/inherited_path.h"
 
 namespace flockfork {
 namespace {

@@ -12,13 +12,13 @@
 #include <filesystem>
 #include <map>
 
-#include "base/procfs.h"
-#include "map/control_protocol.h"
 #include "map/executable_file.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/loaded_file_log.h"
-#include "map/shim_config.h"
-#include "map/substitute_errors.h"
+#include "protocol/map/control_protocol.h"
+#include "protocol/map/shim_config.h"
+#include "protocol/map/substitute_errors.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <string_view>
 
-#include "map/resident/file_log_format.h"
+#include "protocol/map/file_log_format.h"
 
 namespace flockfork::tracer_command {
 

@@ -10,8 +10,8 @@
 #include <csignal>
 #include <thread>
 
-#include "base/procfs.h"
 #include "base/time.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

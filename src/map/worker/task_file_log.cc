@@ -10,9 +10,9 @@
 #include <map>
 #include <set>
 
-#include "map/file_checksum.h"
 #include "map/shim/guest_mutex.h"
-#include "map/substitute_errors.h"
+#include "protocol/map/file_checksum.h"
+#include "protocol/map/substitute_errors.h"
 
 namespace flockfork {
 namespace {

@@ -1,7 +1,7 @@
 // Turns the file log of a finished task into parts of its TaskOutput.
 #pragma once
 
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

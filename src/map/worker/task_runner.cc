@@ -8,22 +8,22 @@
 #include <map>
 
 #include "base/file_io.h"
-#include "base/procfs.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
-#include "base/task_protocol.h"
 #include "base/time.h"
+#include "genomics/alignments/encoder_process.h"
+#include "genomics/alignments/encoding_request.h"
+#include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
 #include "map/collection/collection_request.h"
 #include "map/collection/task_file_system.h"
-#include "map/formats/encoder_process.h"
-#include "map/formats/encoding_request.h"
-#include "map/input/task_payload.h"
-#include "map/sort/worker/range_task.h"
-#include "map/sort/worker/run_exchange.h"
-#include "map/worker/channel_protocol.h"
 #include "map/worker/input_pipe.h"
+#include "map/worker/sort/range_task.h"
+#include "map/worker/sort/run_exchange.h"
 #include "map/worker/task_file_log.h"
+#include "protocol/map/channel_protocol.h"
+#include "protocol/task_protocol.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

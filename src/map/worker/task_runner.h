@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "flockfork.h"
-#include "map/task_output.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 

@@ -3,20 +3,20 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
-#include "base/available_memory.h"
-#include "base/cpu_share.h"
 #include "base/descriptor_limit.h"
 #include "base/machine.h"
-#include "base/procfs.h"
 #include "base/text_file.h"
 #include "base/time.h"
-#include "map/control_protocol.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/shim_thread.h"
 #include "map/worker/program_threads.h"
 #include "map/worker/slot_policy.h"
 #include "map/worker/task_file_log.h"
 #include "map/worker/task_runner.h"
+#include "protocol/map/control_protocol.h"
+#include "system/available_memory.h"
+#include "system/cpu_share.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

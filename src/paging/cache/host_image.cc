@@ -139,9 +139,9 @@ void HostImage::UpdateDigestIndex() {
   indexed_write_count_ = write_count;
 }
 
-uint64_t HostImage::LendPages(HostImage& borrower, PageIndex first_page,
-                              std::span<const PageDigest> digests,
-                              absl::FunctionRef<void(uint64_t)> prepare) {
+uint64_t HostImage::CopyMatchingPages(HostImage& target_image, PageIndex first_page,
+                                      std::span<const PageDigest> digests,
+                                      absl::FunctionRef<void(uint64_t)> prepare) {
   UpdateDigestIndex();
   const PageList found_pages = digests_.FindPages(digests);
   prepare(std::ranges::count_if(found_pages,
@@ -163,7 +163,7 @@ uint64_t HostImage::LendPages(HostImage& borrower, PageIndex first_page,
       const auto run_digests = digests.subspan(index, pages.GetRange().page_count);
       // Since FindPages, a page can have been evicted and fetched again with other bytes.
       if (!digests_.HasDigests(pages.first_page, run_digests)) return;
-      new_page_count += borrower.WritePages({first_page + index, pages.bytes}, run_digests);
+      new_page_count += target_image.WritePages({first_page + index, pages.bytes}, run_digests);
     });
     record_loan(run);
   });

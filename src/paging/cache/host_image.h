@@ -9,8 +9,8 @@
 #include <memory>
 #include <span>
 
-#include "base/anonymous_mapping.h"
-#include "base/image_mapping.h"
+#include "memory/anonymous_mapping.h"
+#include "memory/image_mapping.h"
 #include "paging/cache/image_digests.h"
 #include "paging/cache/image_file.h"
 #include "paging/cache/mapped_extents.h"
@@ -21,7 +21,8 @@
 namespace flockfork {
 
 // The unmodified pages of one generation on one host. Thread-safe, except where a method says that
-// the image must be idle: no process, transport or other call uses it, but LendPages may run.
+// the image must be idle: no process, transport or other call uses it, but CopyMatchingPages may
+// run.
 //
 // The pages of the mapped extents are in an ImageFile, and all others in the daemon's own memory.
 // An image can also read the file of an earlier generation that is still in use. It then keeps the
@@ -52,11 +53,12 @@ class HostImage {
   bool CanPromoteBlock(PageRange block) const;
   void PromoteBlock(PageRange block);
 
-  // Writes the pages that have one of `digests` to `borrower`, from its page `first_page` on.
+  // Writes the pages that have one of `digests` to `target_image`, from its page `first_page` on.
   // Before that, passes their number to `prepare`. Returns the number of pages that are new there.
-  uint64_t LendPages(HostImage& borrower, PageIndex first_page, std::span<const PageDigest> digests,
-                     absl::FunctionRef<void(uint64_t)> prepare);
-  // Does the first work of LendPages ahead of time.
+  uint64_t CopyMatchingPages(HostImage& target_image, PageIndex first_page,
+                             std::span<const PageDigest> digests,
+                             absl::FunctionRef<void(uint64_t)> prepare);
+  // Does the first work of CopyMatchingPages ahead of time.
   void UpdateDigestIndex();
 
   // Passes the present pages of `range` to `consume`.

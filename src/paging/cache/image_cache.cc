@@ -13,8 +13,8 @@ namespace {
 
 // Each image takes descriptors and mappings of the daemon.
 constexpr size_t kMaxIdleImageCount = 32;
-// A page that is on no lender costs a lookup in each.
-constexpr size_t kMaxLenderCount = 4;
+// A page that is on no source image costs a lookup in each.
+constexpr size_t kMaxSourceImageCount = 4;
 
 // A block counts as lent before all its pages are, because some differ in each parent. Its eviction
 // waits for this many later blocks, by when the offers for the other pages have usually arrived.
@@ -76,7 +76,7 @@ absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationCo
     entries_.splice(entries_.begin(), entries_, earlier);
   } else {
     FF_RETURN_IF_ERROR(CreateImage(config, entry));
-    if (earlier != entries_.end()) earlier->generation_id.clear();  // It remains a lender.
+    if (earlier != entries_.end()) earlier->generation_id.clear();  // It remains a source image.
     const auto [present_count, data_count] = CountMemoryPages(*entry.image);
     entry.is_protected |= !config.delta.bases().empty() && 2 * present_count < data_count &&
                           std::ranges::any_of(entries_, [&](const Entry& other) {
@@ -87,7 +87,7 @@ absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationCo
   }
   CountUse(entries_.front());
   RemoveObsoleteImages();
-  return OpenedImage{entries_.front().image, SelectLenders(entries_.front())};
+  return OpenedImage{entries_.front().image, SelectSourceImages(entries_.front())};
 }
 
 ImageCache::EntryIterator ImageCache::FindEntry(uid_t owner_uid, const std::string& generation_id) {
@@ -139,7 +139,7 @@ absl::Status ImageCache::DeriveImage(Entry& entry, Entry& base,
   entry.parent_number = base.parent_number;
   entry.is_protected = base.is_protected;
   const std::vector<Entry*> sharers = ListFileSharers(base);
-  // A base that is mostly not proved equal may still have the pages, and is kept as a lender.
+  // A base that is mostly not proved equal may still have the pages, and is kept as a source image.
   if (2 * image.CountInheritablePages(*base.image, delta) <=
       base.image->GetPresentPages().GetSize() - base.image->GetCopiedPages().GetSize()) {
     FF_RETURN_IF_ERROR(AttachNewFile(entry));
@@ -169,26 +169,27 @@ absl::Status ImageCache::DeriveImage(Entry& entry, Entry& base,
   return absl::OkStatus();
 }
 
-std::vector<std::weak_ptr<HostImage>> ImageCache::SelectLenders(const Entry& borrower) const {
+std::vector<std::weak_ptr<HostImage>> ImageCache::SelectSourceImages(
+    const Entry& target_entry) const {
   // The few pages that a repeat fork lacks are new, and offers would only delay them.
-  const HostImage& image = *borrower.image;
+  const HostImage& image = *target_entry.image;
   if (!options_.is_reuse_enabled ||
       IsNearlyAll(image.GetPresentPages().GetSize() * kPageSize, image.GetIndex().GetDataBytes())) {
     return {};
   }
-  std::vector<std::weak_ptr<HostImage>> lenders;
+  std::vector<std::weak_ptr<HostImage>> source_images;
   for (const bool needs_same_key : {true, false}) {
     for (const Entry& entry : entries_) {
       // Two images that lent to each other would take their locks in both orders.
-      if (entry.sequence_number < borrower.sequence_number &&
-          entry.owner_uid == borrower.owner_uid &&
-          (entry.affinity_key == borrower.affinity_key) == needs_same_key &&
-          lenders.size() < kMaxLenderCount) {
-        lenders.push_back(entry.image);
+      if (entry.sequence_number < target_entry.sequence_number &&
+          entry.owner_uid == target_entry.owner_uid &&
+          (entry.affinity_key == target_entry.affinity_key) == needs_same_key &&
+          source_images.size() < kMaxSourceImageCount) {
+        source_images.push_back(entry.image);
       }
     }
   }
-  return lenders;
+  return source_images;
 }
 
 std::vector<ImageCache::Entry*> ImageCache::ListFileSharers(const Entry& entry) {
@@ -216,7 +217,7 @@ void ImageCache::CloseImage(const HostImage& image) {
           entry.parent_number == closed->parent_number &&
           entry.sequence_number < closed->sequence_number &&
           IsNearlyAll(image.GetPresentPages().GetSize(), entry.image->GetPresentPages().GetSize());
-      // The remainder of a lender whose memory has mostly gone to the closed image.
+      // The remainder of a source image whose memory has mostly gone to the closed image.
       entry.is_superseded |= entry.affinity_key == closed->affinity_key &&
                              entry.recycled_page_count > entry.image->GetPresentPages().GetSize();
     }
@@ -363,7 +364,7 @@ void ImageCache::RemoveObsoleteImages() {
     if (entry.is_open || (!entry.is_superseded && entry.image->GetPresentPages().GetSize() > 0)) {
       return false;
     }
-    entry.image->DetachFile();  // A borrower can still hold the image while the file changes.
+    entry.image->DetachFile();  // A target image can still hold the image while the file changes.
     return true;
   });
 }

@@ -24,7 +24,7 @@ class ImageCache {
   struct OpenedImage {
     std::shared_ptr<HostImage> image;
     // Other images of the same user that may have pages with the same digests.
-    std::vector<std::weak_ptr<HostImage>> lenders;
+    std::vector<std::weak_ptr<HostImage>> source_images;
   };
 
   ImageCache(const PagerOptions& options, PagingCounters& counters)
@@ -78,7 +78,7 @@ class ImageCache {
   absl::Status AttachNewFile(Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status DeriveImage(Entry& entry, Entry& base, const proto::ImageDelta::Base& delta)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  std::vector<std::weak_ptr<HostImage>> SelectLenders(const Entry& borrower) const
+  std::vector<std::weak_ptr<HostImage>> SelectSourceImages(const Entry& target_entry) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the other entries that use the file of `entry`.
   std::vector<Entry*> ListFileSharers(const Entry& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

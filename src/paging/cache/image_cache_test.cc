@@ -8,9 +8,9 @@
 #include <random>
 #include <set>
 
-#include "base/procfs.h"
 #include "base/test_support.h"
 #include "paging/testing/test_host.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

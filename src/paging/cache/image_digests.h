@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "transport/page_digest.h"
 
 namespace flockfork {

@@ -5,8 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/image_mapping.h"
 #include "base/status.h"
+#include "memory/image_mapping.h"
 
 namespace flockfork {
 

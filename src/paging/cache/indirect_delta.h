@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "base/equal_runs.h"
+#include "memory/equal_runs.h"
 #include "proto/image.pb.h"
 
 namespace flockfork {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "paging/fault/region_table.h"
 #include "paging/image/image_index.h"
 

@@ -4,8 +4,8 @@
 #include <set>
 #include <utility>
 
-#include "base/paged_shared_memory.h"
 #include "base/status.h"
+#include "memory/paged_shared_memory.h"
 
 namespace flockfork {
 namespace {

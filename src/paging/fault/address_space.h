@@ -11,7 +11,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "paging/cache/host_image.h"
 #include "paging/counters.h"
 #include "paging/fault/clone_handle.h"

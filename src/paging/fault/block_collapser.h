@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "paging/cache/host_image.h"
 #include "paging/fault/address_space.h"
 #include "paging/fault/clone_handle.h"

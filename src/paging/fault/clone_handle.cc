@@ -11,10 +11,10 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/image_mapping.h"
 #include "base/pidfd.h"
-#include "base/procfs.h"
 #include "base/status.h"
+#include "memory/image_mapping.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "base/clone_userfaultfds.h"
 #include "base/page.h"
 #include "base/unique_fd.h"
+#include "memory/clone_userfaultfds.h"
 #include "paging/fault/shrinking_moves.h"
 
 namespace flockfork {

@@ -4,8 +4,8 @@
 
 #include <utility>
 
-#include "base/procfs.h"
 #include "base/text_file.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/clone_userfaultfds.h"
+#include "memory/clone_userfaultfds.h"
 #include "paging/clone_memory.h"
 #include "paging/fault/address_space.h"
 #include "paging/fault/block_collapser.h"

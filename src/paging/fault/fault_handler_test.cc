@@ -78,7 +78,7 @@ class FaultHandlerTest : public testing::TestWithParam<bool> {
 };
 
 // Behaviour that needs anonymous memory. In a real clone, stacks are never mapped from the image,
-// and libflockfork supplies the missing kinds of advice (tests/state/image_advice.c).
+// and libflockfork supplies the missing kinds of advice (tests/state/memory/image_advice.c).
 using CopiedMemoryTest = FaultHandlerTest;
 
 using MappedMemoryTest = FaultHandlerTest;

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/status.h"
-#include "base/userfaultfd_requests.h"
+#include "memory/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {

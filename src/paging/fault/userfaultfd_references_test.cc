@@ -9,9 +9,9 @@
 #include <algorithm>
 #include <array>
 
-#include "base/procfs.h"
 #include "base/test_support.h"
 #include "paging/testing/test_host.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "proto/image.pb.h"
 #include "transport/transport.h"
 

@@ -26,7 +26,7 @@ constexpr size_t kMinServedBlockCount = 4;
 
 ReceivedImage::ReceivedImage(ImageCache::OpenedImage opened_image, PagerContext& context)
     : image_(std::move(opened_image.image)),
-      lenders_(std::move(opened_image.lenders)),
+      source_images_(std::move(opened_image.source_images)),
       context_(context),
       reused_page_count_(image_->GetPresentPages().GetSize()),
       prepared_blocks_(GetIndex().GetAllPages().page_count),
@@ -70,10 +70,11 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
   const auto prepare_blocks = [&](uint64_t page_count) {
     if (page_count > 0) PrepareBlocks({first_page, page_count});
   };
-  for (const std::weak_ptr<HostImage>& weak_lender : lenders_) {
-    const std::shared_ptr<HostImage> lender = weak_lender.lock();
-    if (lender == nullptr || present_pages.Count(range) == range.page_count) continue;
-    reused_page_count_ += lender->LendPages(*image_, first_page, digests, prepare_blocks);
+  for (const std::weak_ptr<HostImage>& weak_source_image : source_images_) {
+    const std::shared_ptr<HostImage> source_image = weak_source_image.lock();
+    if (source_image == nullptr || present_pages.Count(range) == range.page_count) continue;
+    reused_page_count_ +=
+        source_image->CopyMatchingPages(*image_, first_page, digests, prepare_blocks);
   }
   uint64_t hit_count = 0;
   VisitMemberRuns(range, present_pages, [&](PageRange run) {

@@ -67,7 +67,7 @@ class ReceivedImage final : public PageSink, public PageProvider {
 
   const HostImage& GetHostImage() const { return *image_; }
   const ImageIndex& GetIndex() const { return image_->GetIndex(); }
-  bool HasLenders() const { return !lenders_.empty(); }
+  bool HasSourceImages() const { return !source_images_.empty(); }
   uint64_t GetFetchedBytes() const { return fetched_page_count_ * kPageSize; }
   uint64_t GetReusedBytes() const { return reused_page_count_ * kPageSize; }
 
@@ -85,7 +85,7 @@ class ReceivedImage final : public PageSink, public PageProvider {
   void RequestMissingPages(PageRange range, BlockingRead& read, bool is_retry);
 
   const std::shared_ptr<HostImage> image_;
-  const std::vector<std::weak_ptr<HostImage>> lenders_;
+  const std::vector<std::weak_ptr<HostImage>> source_images_;
   PagerContext& context_;
   std::atomic<Session*> session_ = nullptr;
   SourceTimeout source_timeout_{context_.options.source_timeout};

@@ -24,7 +24,7 @@ absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(Generation
                              .image = image.GetIndex().GetShape(),
                              .group = std::move(config.group),
                              .sink = &image,
-                             .has_cached_pages = image.HasLenders(),
+                             .has_cached_pages = image.HasSourceImages(),
                              .present_ranges = image.GetHostImage().GetPresentPages().ListRuns()}));
   image.SetSession(generation->session_.get());
   return generation;

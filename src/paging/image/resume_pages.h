@@ -7,7 +7,7 @@
 
 #include <string>
 
-#include "base/page_source.h"
+#include "memory/page_source.h"
 #include "paging/image/image_index.h"
 #include "paging/page_runs.h"
 

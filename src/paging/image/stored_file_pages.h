@@ -8,9 +8,9 @@
 #include <memory>
 #include <span>
 
-#include "base/page_set.h"
-#include "base/page_source.h"
 #include "base/unique_fd.h"
+#include "memory/page_set.h"
+#include "memory/page_source.h"
 #include "paging/page_runs.h"
 
 namespace flockfork {

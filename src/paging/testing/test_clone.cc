@@ -14,7 +14,7 @@
 #include "base/pidfd.h"
 #include "base/socket_io.h"
 #include "base/status.h"
-#include "base/userfaultfd_requests.h"
+#include "memory/userfaultfd_requests.h"
 
 namespace flockfork {
 namespace {

@@ -6,10 +6,10 @@
 #include <cstddef>
 #include <functional>
 
-#include "base/clone_userfaultfds.h"
-#include "base/image_mapping.h"
 #include "base/page.h"
 #include "base/unique_fd.h"
+#include "memory/clone_userfaultfds.h"
+#include "memory/image_mapping.h"
 #include "paging/testing/test_image.h"
 
 namespace flockfork {

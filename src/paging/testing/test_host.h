@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "base/userfaultfd_requests.h"
+#include "memory/userfaultfd_requests.h"
 #include "paging/pager.h"
 #include "paging/testing/fake_transport.h"
 #include "paging/testing/test_clone.h"

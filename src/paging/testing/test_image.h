@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/page_source.h"
+#include "memory/page_source.h"
 #include "paging/page_runs.h"
 #include "proto/image.pb.h"
 

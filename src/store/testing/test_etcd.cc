@@ -11,8 +11,8 @@
 #include "base/random.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
-#include "deployment/certificates.h"
-#include "store/etcd_requests.h"
+#include "certificates/certificates.h"
+#include "store/etcd/etcd_requests.h"
 
 namespace flockfork {
 namespace {

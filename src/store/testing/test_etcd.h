@@ -9,7 +9,7 @@
 #include "base/test_support.h"
 #include "proto/records.pb.h"
 #include "rpc/channel_pool.h"
-#include "store/etcd_client.h"
+#include "store/etcd/etcd_client.h"
 
 namespace flockfork {
 

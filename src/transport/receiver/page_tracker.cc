@@ -121,8 +121,8 @@ bool PageTracker::HandleFrame(ByteBuffer encoded, DatagramKind stream_kind,
 
 void PageTracker::SubmitDelivery(const std::shared_ptr<Delivery>& delivery, bool is_urgent) {
   backlog_bytes_ += delivery->GetBacklogBytes();
-  context_.io.SubmitTask(
-      {.kind = Task::Kind::kWrite,
+  context_.io.SubmitWorkItem(
+      {.kind = WorkItem::Kind::kWrite,
        .is_urgent = is_urgent,
        .size_bytes = delivery->new_pages.size() * kPageSize,
        .run = [delivery, sink = context_.config.sink] { delivery->WriteToSink(*sink); },

@@ -112,16 +112,16 @@ FramePipeline::FramePipeline(PeerContext& context, PreparedCallback on_prepared)
 
 void FramePipeline::SubmitFrame(FrameOrder order) {
   ++GetLane(order.priority).running_count;
-  Task task{.kind = Task::Kind::kRead,
-            .is_urgent = order.priority == Priority::kUrgent,
-            .size_bytes = order.pages.size() * kPageSize};
+  WorkItem work_item{.kind = WorkItem::Kind::kRead,
+                     .is_urgent = order.priority == Priority::kUrgent,
+                     .size_bytes = order.pages.size() * kPageSize};
   const auto preparation = std::make_shared<Preparation>();
   preparation->frame.order = std::move(order);
-  task.run = [preparation, &context = context_] { preparation->PrepareFrame(context); };
-  task.finish = [preparation, weak_self = std::weak_ptr(self_)] {
+  work_item.run = [preparation, &context = context_] { preparation->PrepareFrame(context); };
+  work_item.finish = [preparation, weak_self = std::weak_ptr(self_)] {
     if (const auto self = weak_self.lock()) (*self)->FinishPreparation(*preparation);
   };
-  context_.io.SubmitTask(std::move(task));
+  context_.io.SubmitWorkItem(std::move(work_item));
 }
 
 void FramePipeline::FinishPreparation(Preparation& preparation) {

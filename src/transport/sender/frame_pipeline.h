@@ -74,7 +74,7 @@ class FramePipeline {
   CompressionPolicy compression_policy_;
   std::array<Lane, 3> lanes_;
   size_t fault_turn_count_ = 0;  // Since the last bulk frame.
-  // Tasks can finish after the pipeline has been destroyed.
+  // Work items can finish after the pipeline has been destroyed.
   std::shared_ptr<FramePipeline*> self_ = std::make_shared<FramePipeline*>(this);
 };
 

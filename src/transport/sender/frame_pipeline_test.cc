@@ -24,8 +24,8 @@ TEST(FramePipelineTest, ReclaimedPageIsSentWithTheDigestOfItsNewBytes) {
   for (const std::byte value : {std::byte{7}, std::byte{0}}) {
     snapshot->value = value;
     pipeline.SubmitFrame({.pages = {0}});
-    io.tasks.back().run();
-    io.tasks.back().finish();
+    io.work_items.back().run();
+    io.work_items.back().finish();
     const PreparedFrame prepared = pipeline.PopFrame();
     const Frame frame = ParseFrame(prepared.encoded, 1).value_or(Frame{});
     std::vector<PageDigest> expected_digests(1);

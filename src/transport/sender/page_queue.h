@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "transport/sender/prefetch_policy.h"
 #include "transport/wire/bytes.h"
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/page.h"
-#include "base/page_set.h"
+#include "memory/page_set.h"
 
 namespace flockfork {
 

@@ -6,7 +6,7 @@
 
 namespace flockfork {
 
-// For tests of one state machine: keeps what is sent, and runs no task.
+// For tests of one state machine: keeps what is sent, and runs no work item.
 class RecordingPeerIo final : public PeerIo {
  public:
   struct Batch {
@@ -21,12 +21,12 @@ class RecordingPeerIo final : public PeerIo {
   size_t GetSendQueueBytes() const override { return 0; }
   InterfaceCounters ReadInterfaceCounters() override { return {}; }
   void SetMulticastMembership(bool /*is_member*/) override {}
-  void SubmitTask(Task task) override { tasks.push_back(std::move(task)); }
+  void SubmitWorkItem(WorkItem work_item) override { work_items.push_back(std::move(work_item)); }
   SenderId GenerateSenderId() override { return {}; }
   HostLinkUsage& GetLinkUsage() override { return link_usage_; }
 
   std::vector<Batch> batches;
-  std::vector<Task> tasks;
+  std::vector<WorkItem> work_items;
 
  private:
   HostLinkUsage link_usage_;

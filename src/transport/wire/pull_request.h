@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/page_set.h"
+#include "memory/page_set.h"
 #include "proto/transport.pb.h"
 #include "transport/wire/bytes.h"
 

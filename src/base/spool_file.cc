@@ -1,0 +1,70 @@
+#include "base/spool_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+
+#include "base/file_io.h"
+
+namespace flockfork {
+namespace {
+
+std::atomic<uint64_t> min_free_disk_bytes = 0;
+const std::function<int()>* open_disk_file = nullptr;
+
+absl::StatusOr<UniqueFd> CreateUnlinkedFile() {
+  for (const char* directory : std::array<const char*, 3>{getenv("TMPDIR"), "/var/tmp", "/tmp"}) {
+    if (directory == nullptr || *directory == '\0') continue;
+    UniqueFd fd(open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    if (fd.IsValid()) return fd;
+    std::string path = absl::StrCat(directory, "/flockfork-spool-XXXXXX");  // NFS lacks O_TMPFILE.
+    fd.Reset(mkostemp(path.data(), O_CLOEXEC));
+    if (fd.IsValid() && unlink(path.c_str()) == 0) return fd;
+  }
+  return MakeErrnoError("cannot create a file in TMPDIR, /var/tmp or /tmp");
+}
+
+bool IsOnTmpfs(int fd) {
+  struct statfs file_system {};
+  return fstatfs(fd, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+}  // namespace
+
+void SetDiskFileSource(std::function<int()> open_file) {
+  open_disk_file = new std::function<int()>(std::move(open_file));
+}
+
+absl::StatusOr<UniqueFd> CreateSpoolFile() {
+  absl::StatusOr<UniqueFd> file = CreateUnlinkedFile();
+  if (open_disk_file != nullptr && (!file.ok() || IsOnTmpfs(file->Get()))) {
+    if (const int fd = (*open_disk_file)(); fd >= 0) return UniqueFd(fd);
+  }
+  return file;
+}
+
+void SetMinFreeDiskBytes(uint64_t min_free_bytes) { min_free_disk_bytes = min_free_bytes; }
+
+absl::Status CheckSpoolSpace(int fd, uint64_t size_bytes) {
+  struct statvfs status {};
+  if (fstatvfs(fd, &status) != 0) return MakeErrnoError("fstatvfs failed");
+  const uint64_t free_bytes = status.f_bavail * status.f_frsize;
+  // A tmpfs without a size limit reports no blocks.
+  if (status.f_blocks == 0 || free_bytes >= size_bytes + min_free_disk_bytes)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "no space for %d bytes: the disk has %d MiB free, and min_free_disk_mib is %d", size_bytes,
+      free_bytes >> 20, min_free_disk_bytes >> 20));
+}
+
+absl::Status WriteToSpoolFile(int fd, std::string_view bytes) {
+  FF_RETURN_IF_ERROR(CheckSpoolSpace(fd, bytes.size()));
+  return WriteFully(fd, std::as_bytes(std::span(bytes)));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,114 @@
+#include "cluster/host/task_process.h"
+
+#include "base/status.h"
+#include "cluster/guest_error.h"
+#include "cluster/member/member_rules.h"
+
+namespace flockfork {
+namespace {
+
+absl::Status MakeCloneEndedError() { return MakeGuestError(ECANCELED, "the clone has ended"); }
+
+void AddPeakUsage(const TaskProcess& process, ProcessUsage& total) {
+  const ProcessUsage peak = process.GetProcess().GetPeakUsage();
+  total = {total.cpu_us + peak.cpu_us, std::max(total.private_bytes, peak.private_bytes)};
+}
+
+}  // namespace
+
+void TaskProcess::RecordFailure(const absl::Status& error) {
+  const absl::MutexLock lock(&mutex_);
+  outcome_.Update(error);
+}
+
+void TaskProcess::KillNamespace(const absl::Status& error) {
+  RecordFailure(error);
+  process_->KillNamespace();
+}
+
+void TaskProcess::AddFileGuard() {
+  const absl::MutexLock lock(&mutex_);
+  ++guard_count_;
+}
+
+void TaskProcess::RemoveFileGuard(std::function<void()> clean_up) {
+  const absl::MutexLock lock(&mutex_);
+  failure_cleanups_.push_back(std::move(clean_up));
+  --guard_count_;
+  guard_removed_.NotifyAll();
+}
+
+absl::Status TaskProcess::WaitForOutcome() {
+  if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
+    KillNamespace(MakeGuestError(ECHILD, reason));
+  }
+  absl::ReleasableMutexLock lock(&mutex_);
+  while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
+  // A process at its memory limit can also make paging fail.
+  const std::string reason = process_->ExplainFailure(std::string(outcome_.message()));
+  absl::Status outcome = reason == outcome_.message() ? outcome_ : MakeGuestError(ECHILD, reason);
+  const std::vector<std::function<void()>> cleanups = std::exchange(failure_cleanups_, {});
+  lock.Release();
+  for (const auto& clean_up : cleanups) {
+    if (!outcome.ok()) clean_up();
+  }
+  return outcome;
+}
+
+absl::StatusOr<std::shared_ptr<TaskProcess>> TaskProcessSet::CreateProcess() {
+  FF_ASSIGN_OR_RETURN(auto namespaces, RestoredProcess::CreateNamespaces());
+  const auto delete_process = [this](TaskProcess* process) {
+    const std::unique_ptr<TaskProcess> owner(process);
+    const absl::MutexLock lock(&mutex_);
+    processes_.erase(process);
+    AddPeakUsage(*process, ended_usage_);
+  };
+  std::shared_ptr<TaskProcess> process(new TaskProcess(std::move(namespaces)), delete_process);
+  const absl::MutexLock lock(&mutex_);
+  if (is_killed_) return MakeCloneEndedError();
+  if (processes_.size() >= kMaxProcessCount) {
+    return MakeGuestError(
+        EAGAIN, absl::StrFormat("a clone can have at most %d further processes", kMaxProcessCount));
+  }
+  processes_.emplace(process.get(), process);
+  return process;
+}
+
+std::shared_ptr<TaskProcess> TaskProcessSet::FindProcess(const GuestProcess& guest) const {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [process, reference] : processes_) {
+    if (process->GetProcess().IsSameProcess(guest)) return reference.lock();
+  }
+  return nullptr;
+}
+
+bool TaskProcessSet::HasNamespace(std::span<const ino_t> inodes) const {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::any_of(processes_, [&](const auto& entry) {
+    return std::ranges::count(inodes, entry.first->GetProcess().GetPidNamespace()) > 0;
+  });
+}
+
+ProcessUsage TaskProcessSet::MeasureUsage() const {
+  absl::ReleasableMutexLock copy_lock(&mutex_);
+  const auto processes = processes_;
+  copy_lock.Release();  // A read of procfs can block.
+  uint64_t private_bytes = 0;
+  for (const auto& [key, reference] : processes) {
+    if (const auto process = reference.lock()) {
+      private_bytes += process->GetProcess().MeasureUsage().private_bytes;
+    }
+  }
+  const absl::MutexLock lock(&mutex_);
+  ProcessUsage usage{ended_usage_.cpu_us, std::max(ended_usage_.private_bytes, private_bytes)};
+  for (const auto& [process, reference] : processes_) AddPeakUsage(*process, usage);
+  return usage;
+}
+
+void TaskProcessSet::KillProcesses() {
+  const absl::MutexLock lock(&mutex_);
+  is_killed_ = true;
+  for (const auto& [process, reference] : processes_) process->KillNamespace(MakeCloneEndedError());
+}
+
+}  // namespace flockfork

@@ -1,0 +1,150 @@
+#include "etcd_member/member_reporter.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include "base/parallel.h"
+#include "base/pidfd.h"
+#include "base/pipe.h"
+#include "base/text_file.h"
+#include "etcd_member/corruption_check.h"
+
+namespace flockfork {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry,
+                                   is_restored_snapshot)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
+                                   init_revision, init_term, cluster_token, member_count)
+
+namespace {
+
+constexpr int kMemberReportVersion = 1;
+constexpr timespec kLogPollInterval = {.tv_nsec = 100'000'000};
+
+std::string GetResourcePath(absl::string_view name) {
+  return absl::StrCat("/v", kMemberReportVersion, "/", name);
+}
+
+// etcd must not write entries that no monitor records. The request outlasts execve(2).
+absl::Status RequestKillAtEndOfFile(int pipe_fd) {
+  if (fcntl(pipe_fd, F_SETFD, 0) != 0 || fcntl(pipe_fd, F_SETOWN, getpid()) != 0 ||
+      fcntl(pipe_fd, F_SETSIG, SIGKILL) != 0 || fcntl(pipe_fd, F_SETFL, O_ASYNC) != 0) {
+    return MakeErrnoError("cannot watch the log monitor");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void MemberReporter::PublishReport(MemberReport report) {
+  const absl::MutexLock lock(&mutex_);
+  report_ = std::move(report);
+  report_.member_count = cluster_.members.size();
+  if (server_thread_.joinable()) return;
+  server_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    https_.ServeRequests(listener_.Get(), std::bind_front(&MemberReporter::GetBody, this),
+                         stop_token);
+  });
+}
+
+absl::StatusOr<std::string> MemberReporter::GetBody(const std::string& path) {
+  if (path == GetResourcePath("snapshot")) {
+    return ReadTextFile(files_.GetSnapshotPath(), std::numeric_limits<ssize_t>::max());
+  }
+  if (path != GetResourcePath("report")) return absl::NotFoundError(path);
+  const absl::MutexLock lock(&mutex_);
+  return nlohmann::json(report_).dump();
+}
+
+std::vector<absl::StatusOr<MemberReport>> MemberReporter::FetchEachReport() const {
+  std::vector<absl::StatusOr<std::string>> bodies(cluster_.members.size());
+  RunInParallel(bodies.size(), bodies.size(), [&](size_t index) {
+    bodies[index] =
+        https_.FetchBody(cluster_.members[index].GetReportEndpoint(), GetResourcePath("report"));
+  });
+  std::vector<absl::StatusOr<MemberReport>> reports;
+  for (const absl::StatusOr<std::string>& body : bodies) {
+    if (body.ok()) {
+      reports.emplace_back(nlohmann::json::parse(*body).get<MemberReport>());
+    } else {
+      reports.emplace_back(body.status());
+    }
+  }
+  return reports;
+}
+
+absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
+  std::vector<MemberReport> reports;
+  for (const absl::StatusOr<MemberReport>& report : FetchEachReport()) {
+    FF_RETURN_IF_ERROR(report.status());
+    reports.push_back(*report);
+  }
+  return reports;
+}
+
+absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) const {
+  return https_.FetchBody(cluster_.members[member_index].GetReportEndpoint(),
+                          GetResourcePath("snapshot"));
+}
+
+absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(getpid()));
+  const std::string directory_identity = files_.GetDirectoryIdentity();
+  server_thread_ = {};  // The child must inherit no lock that another thread holds.
+  FF_ASSIGN_OR_RETURN(Pipe monitor_pipe, CreatePipe());
+  const pid_t pid = fork();
+  if (pid < 0) return MakeErrnoError("cannot fork the log monitor");
+  if (pid > 0) return RequestKillAtEndOfFile(monitor_pipe.read_end.Release());
+
+  prctl(PR_SET_NAME, "ff-log-monitor");
+  // It has to record the entries that etcd writes during its shutdown.
+  for (const int signal_number : {SIGTERM, SIGINT}) signal(signal_number, SIG_IGN);
+  // Both a write to the log and etcd's exit send this signal.
+  sigset_t wake_signals;
+  sigemptyset(&wake_signals);
+  sigaddset(&wake_signals, SIGIO);
+  sigprocmask(SIG_BLOCK, &wake_signals, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGIO);
+
+  std::thread([&] {
+    while (!cluster_.GetSelf().FetchRaftStatus(https_)) std::this_thread::sleep_for(100ms);
+    files_.WriteFailedStartCount(0);
+    if (cluster_.members.size() <= 2) return;  // The others cannot form a majority.
+    WaitForCorruption(cluster_);
+    spdlog::error("this member's database differs from the majority's; its next start replaces it");
+    WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
+    KillProcess(etcd_pidfd.Get());
+  }).detach();
+
+  EtcdLog log(files_.GetMemberDirectory());
+  UniqueFd log_directory;
+  LogState recorded_log;
+  for (bool has_etcd_exited = false; !has_etcd_exited;) {
+    PublishReport(report);
+    if (!log_directory.IsValid()) {
+      log_directory.Reset(open(log.GetDirectory().c_str(), O_RDONLY | O_CLOEXEC));
+      fcntl(log_directory.Get(), F_NOTIFY, DN_MODIFY | DN_MULTISHOT);
+    }
+    sigtimedwait(&wake_signals, nullptr, &kLogPollInterval);
+    has_etcd_exited = HasProcessExited(etcd_pidfd.Get());
+    // etcd would keep writing to its open files, which the next start does not see.
+    if (files_.GetDirectoryIdentity() != directory_identity) {
+      spdlog::error("{} has been replaced; stopping etcd", files_.GetEtcdDirectory().string());
+      break;
+    }
+    report.log = log.ReadNewRecords();
+    if (report.log == recorded_log || report.log.last_entry < required_entry) continue;
+    // etcd makes its entries durable before it writes further ones.
+    const absl::Status status = files_.RecordCurrentLog({report.log, recorded_log.last_entry});
+    if (!status.ok())
+      spdlog::error("cannot record the position of etcd's log: {}", status.ToString());
+    recorded_log = report.log;
+    report.is_current = true;
+    report.rollback_evidence.clear();
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,101 @@
+#include "genomics/alignments/encoder_process.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/file_io.h"
+#include "base/subprocess.h"
+#include "base/text_file.h"
+#include "genomics/alignments/encoder_files.h"
+#include "genomics/alignments/encoding_request.h"
+
+namespace flockfork {
+
+EncoderProcess::~EncoderProcess() {
+  if (pid_ != 0) kill(pid_, SIGKILL);
+  WaitForExit().IgnoreError();
+}
+
+absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd,
+                                          int run_file_fd) {
+  FF_ASSIGN_OR_RETURN(EncodingRequest fields, ParseEncodingRequest(request));
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> command, GetEncoderCommand(fields.encoder_path));
+  input_ = std::move(input);
+  error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
+  extracted_files_.Reset(memfd_create("extracted-files", MFD_CLOEXEC));
+  const UniqueFd request_file(memfd_create("encoding-request", MFD_CLOEXEC));
+  if (!error_file_.IsValid() || !extracted_files_.IsValid() || !request_file.IsValid())
+    return MakeErrnoError("memfd_create failed");
+  FF_RETURN_IF_ERROR(WriteFully(request_file.Get(), std::as_bytes(std::span(request))));
+
+  // The worker inherits the program's disposition, and SIG_IGN would discard the exit status.
+  signal(SIGCHLD, SIG_DFL);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input_.Get(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output_fd, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, error_file_.Get(), STDERR_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, request_file.Get(), kEncodingRequestFd);
+  // Copies, since the previous actions can replace the originals.
+  const UniqueFd extracted_files(fcntl(extracted_files_.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
+  const UniqueFd run_file(fcntl(run_file_fd, F_DUPFD_CLOEXEC, kRunFileFd));
+  posix_spawn_file_actions_adddup2(&actions, extracted_files.Get(), kExtractedFilesFd);
+  if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
+  std::vector<char*> arguments(command.size() + 1);
+  for (size_t index = 0; index < command.size(); ++index) arguments[index] = command[index].data();
+  const std::array<char*, 1> environment{};  // Without the program's LD_PRELOAD and library path.
+  const int error_number =
+      posix_spawn(&pid_, arguments[0], &actions, nullptr, arguments.data(), environment.data());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != ENOENT) {
+    return absl::ErrnoToStatus(error_number, "cannot start " + fields.encoder_path);
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "a clone's host lacks %s; install Flockfork under the same prefix on every host",
+      fields.encoder_path));
+}
+
+bool EncoderProcess::IsInputOpen() const {
+  pollfd hangup{.fd = input_.Get()};
+  return input_.IsValid() && poll(&hangup, 1, /*timeout=*/0) == 0;
+}
+
+absl::Status EncoderProcess::WaitForExit() {
+  constexpr size_t kMaxErrorBytes = 2048;
+  const pid_t pid = std::exchange(pid_, 0);
+  int wait_status = 0;
+  if (pid != 0 && TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) {
+    return MakeErrnoError("waitpid for flockfork-encode failed");
+  }
+  if (wait_status == 0) return absl::OkStatus();
+  std::array<char, kMaxErrorBytes> buffer{};
+  FF_ASSIGN_OR_RETURN(const size_t error_bytes,
+                      ReadFullyAt(error_file_.Get(), 0, std::as_writable_bytes(std::span(buffer))));
+  const std::string errors =
+      absl::StrReplaceAll(absl::StripAsciiWhitespace({buffer.data(), error_bytes}), {{"\n", "; "}});
+  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == EXIT_FAILURE) {
+    return absl::FailedPreconditionError(errors);
+  }
+  return absl::UnknownError(absl::StrCat("flockfork-encode ", DescribeWaitStatus(wait_status),
+                                         errors.empty() ? "" : ": ", errors));
+}
+
+absl::StatusOr<std::vector<TaskFile>> EncoderProcess::ReadExtractedFiles() const {
+  if (lseek(extracted_files_.Get(), 0, SEEK_END) <= 0) return std::vector<TaskFile>();
+  FF_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      ReadTextFile(absl::StrCat("/proc/thread-self/fd/", extracted_files_.Get()), SSIZE_MAX));
+  FF_ASSIGN_OR_RETURN(TaskOutput output, ParseTaskOutput(bytes));
+  return std::move(output.files);
+}
+
+}  // namespace flockfork

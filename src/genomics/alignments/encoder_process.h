@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string_view>
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+#include "protocol/map/task_output.h"
+
+namespace flockfork {
+
+// One run of flockfork-encode. The destructor kills it.
+class EncoderProcess {
+ public:
+  EncoderProcess() = default;
+  EncoderProcess(const EncoderProcess&) = delete;
+  EncoderProcess& operator=(const EncoderProcess&) = delete;
+  ~EncoderProcess();
+
+  // Converts `input` into `output_fd`, as the serialized `request` says. `input` stays open, so
+  // that the encoder's error is not hidden by a SIGPIPE of the program.
+  absl::Status StartEncoder(std::string_view request, UniqueFd input, int output_fd,
+                            int run_file_fd = -1);
+
+  // Makes writes to the input fail once the encoder has exited.
+  void CloseInput() { input_.Reset(); }
+
+  // Returns whether the program can still write to the encoder.
+  bool IsInputOpen() const;
+
+  // Call it at the end of the output. FailedPrecondition is an error that another run cannot cure.
+  // Succeeds if no encoder was started.
+  absl::Status WaitForExit();
+
+  // Call it after WaitForExit.
+  absl::StatusOr<std::vector<TaskFile>> ReadExtractedFiles() const;
+
+ private:
+  pid_t pid_ = 0;
+  UniqueFd input_;
+  UniqueFd error_file_;
+  UniqueFd extracted_files_;
+};
+
+}  // namespace flockfork

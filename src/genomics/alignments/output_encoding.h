@@ -1,0 +1,83 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "genomics/alignments/encoding_request.h"
+#include "genomics/alignments/read_group.h"
+#include "genomics/reads/task_cutter.h"
+
+namespace flockfork {
+
+// Returns the format that the extension of `path` selects.
+OutputFormat SelectOutputFormat(const std::filesystem::path& path);
+
+// The command's part in an output that the clones' hosts encode. AddRequest and
+// FormatSortRequest can be concurrent with the methods that write.
+class OutputEncoding {
+ public:
+  using Writer = std::function<absl::Status(std::string_view)>;
+
+  // `read_groups` has no element, one, or one for each lane.
+  OutputEncoding(std::string encoder_path, OutputFormat format, std::vector<ReadGroup> read_groups,
+                 std::optional<uint64_t> header_line_count);
+
+  // Returns false if the output is the program's own bytes, which OutputMerger joins.
+  bool IsEnabled() const {
+    return IsCompressed() || !read_groups_.empty() || request_.read_extraction.IsEnabled();
+  }
+  // Returns whether each task must be within one lane.
+  bool HasSeveralReadGroups() const { return request_.read_group_lines.size() > 1; }
+
+  // Makes the tasks write sorted runs in place of their records.
+  void EnableSort() { request_.sort_step = SortStep::kWriteRuns; }
+  // Applies to all later requests.
+  void ExcludeWorkers(const std::set<uint64_t>& file_ids) {
+    request_.excluded_file_ids.insert(file_ids.begin(), file_ids.end());
+  }
+  // Returns the serialized request for a step that runs without the program.
+  std::string FormatSortRequest(SortStep step) const;
+
+  void SetReadExtraction(ReadExtraction extraction) {
+    request_.read_extraction = std::move(extraction);
+  }
+
+  // Call it before AddRequest, with what the program wrote before the fork.
+  void SetParentOutput(std::string_view text);
+
+  // Has no effect unless IsEnabled.
+  void AddRequest(InputTask& task) const;
+
+  // Takes the encoded outputs of the tasks in their order. The header is that of the first task
+  // with any output. Fails if a later one disagrees with it.
+  absl::Status WriteTaskOutput(const Writer& write, std::string_view output);
+
+  // Call it after the last task. Writes the header if no task had any output.
+  absl::Status FinishHeader(const Writer& write);
+
+  // Writes encoded `blocks` without their end marker.
+  absl::Status WriteBlocks(const Writer& write, std::string_view blocks) const;
+
+  // Ends the output with `text`, which the program's wrapper script wrote after the last task.
+  absl::Status WriteTrailer(const Writer& write, std::string_view text);
+
+ private:
+  bool IsCompressed() const { return request_.format != OutputFormat::kText; }
+  // Encodes `text` on this host, without read extraction. With --sort it must have no records.
+  absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text) const;
+  absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text) const;
+
+  EncodingRequest request_;  // The fields that all tasks share.
+  std::vector<ReadGroup> read_groups_;
+  std::string parent_header_;  // The complete SAM header lines that precede the fork.
+  std::string parent_partial_line_;
+  std::optional<std::string> output_header_;  // From parent_partial_line_ on.
+  // Those of the first task, for as long as no task has had any output.
+  std::optional<std::string> withheld_blocks_;
+};
+
+// Runs the encoder on this host for the request in `payload`, and returns its output for `text`.
+absl::StatusOr<std::string> RunEncoder(const TaskPayload& payload, std::string_view text);
+
+}  // namespace flockfork

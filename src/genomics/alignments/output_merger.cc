@@ -1,0 +1,71 @@
+#include "genomics/alignments/output_merger.h"
+
+#include <algorithm>
+#include <array>
+
+#include "genomics/alignments/task_header.h"
+
+namespace flockfork {
+namespace {
+
+constexpr std::array<std::string_view, 5> kBinaryMagics = {"\x1f\x8b", "BAM\1", "CRAM\2", "CRAM\3",
+                                                           "SAI\1"};
+// bzip2, xz, zstd and lz4, whose streams can be concatenated.
+constexpr std::array<std::string_view, 4> kStreamMagics = {"BZh", "\xfd\x37zXZ", "\x28\xb5\x2f\xfd",
+                                                           "\x04\x22\x4d\x18"};
+
+template <size_t kSize>
+bool StartsWithAny(std::string_view text, const std::array<std::string_view, kSize>& prefixes) {
+  return std::ranges::any_of(prefixes, [text](auto prefix) { return text.starts_with(prefix); });
+}
+
+}  // namespace
+
+absl::Status OutputMerger::AppendParentOutput(std::string_view text) {
+  FF_RETURN_IF_ERROR(CheckFormat(text));
+  // Binary output has no lines, so every task continues all of it.
+  if (StartsWithAny(text, kBinaryMagics) || StartsWithAny(text, kStreamMagics)) {
+    binary_prefix_ = text;
+    return absl::OkStatus();
+  }
+  if (header_line_count_.has_value()) {
+    *header_line_count_ -= std::min<uint64_t>(*header_line_count_, std::ranges::count(text, '\n'));
+  }
+  parent_partial_line_ = text.substr(text.rfind('\n') + 1);
+  return write_(text);
+}
+
+absl::Status OutputMerger::AppendTaskOutput(std::string_view text) {
+  std::string joined_text;
+  if (!binary_prefix_.empty()) text = joined_text.append(binary_prefix_).append(text);
+  if (text.empty()) return absl::OkStatus();
+  std::string header = parent_partial_line_ + std::string(FindTaskHeader(text));
+  const std::string_view body = text.substr(header.size() - parent_partial_line_.size());
+  FF_RETURN_IF_ERROR(CheckFormat(body));
+  if (!output_header_.has_value()) {
+    output_header_ = std::move(header);
+    return write_(text);
+  }
+  FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, header));
+  return write_(body);
+}
+
+absl::Status OutputMerger::CheckFormat(std::string_view output_start) const {
+  if (header_line_count_.has_value() || !StartsWithAny(output_start, kBinaryMagics)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      "the program writes BAM, CRAM, SAI or gzip, whose headers cannot be merged; make it write "
+      "SAM and use --output NAME.bam, or pass --header-lines 0 to concatenate gzip streams");
+}
+
+std::string_view OutputMerger::FindTaskHeader(std::string_view text) const {
+  constexpr size_t kSamTagBytes = 4;
+  // The first line can complete a SAM header line of the parent.
+  const std::string line_start = parent_partial_line_ + std::string(text.substr(0, kSamTagBytes));
+  const bool continues_header = !header_line_count_.has_value() && !FindHeader(line_start).empty();
+  const size_t offset = continues_header ? FindHeader(text, /*line_count=*/1).size() : 0;
+  return text.substr(0, offset + FindHeader(text.substr(offset), header_line_count_).size());
+}
+
+}  // namespace flockfork

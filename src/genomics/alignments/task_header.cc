@@ -1,0 +1,85 @@
+#include "genomics/alignments/task_header.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <vector>
+
+namespace flockfork {
+namespace {
+
+constexpr std::array<std::string_view, 5> kSamHeaderTags = {"@HD\t", "@SQ\t", "@RG\t", "@PG\t",
+                                                            "@CO\t"};
+constexpr size_t kMaxQuotedBytes = 120;
+
+struct HeaderLines {
+  std::vector<std::string> references;
+  std::vector<std::string> read_groups;  // Without the date.
+  std::vector<absl::string_view> other_lines;
+};
+
+HeaderLines SplitHeader(absl::string_view header) {
+  HeaderLines lines;
+  for (const absl::string_view line : absl::StrSplit(header, '\n', absl::SkipEmpty())) {
+    if (absl::StartsWith(line, "@SQ\t")) {
+      lines.references.emplace_back(line);
+    } else if (absl::StartsWith(line, "@RG\t")) {
+      std::string& group = lines.read_groups.emplace_back(line);
+      if (const size_t offset = group.find("\tDT:"); offset != std::string::npos) {
+        group.erase(offset, group.find('\t', offset + 1) - offset);
+      }
+    } else {
+      lines.other_lines.push_back(line);
+    }
+  }
+  return lines;
+}
+
+absl::Status MakeHeaderError(absl::string_view line, const char* problem) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the program's header depends on where the input is cut: a later header has the line "
+      "\"%s\", which %s; make the program write the same header for any input",
+      absl::CHexEscape(line.substr(0, kMaxQuotedBytes)), problem));
+}
+
+}  // namespace
+
+std::string_view FindHeader(std::string_view text, std::optional<uint64_t> line_count) {
+  std::string_view body = text;
+  const auto starts_body = [&body](std::string_view tag) { return body.starts_with(tag); };
+  for (uint64_t index = 0; !body.empty(); ++index) {
+    if (line_count ? index == *line_count : std::ranges::none_of(kSamHeaderTags, starts_body))
+      break;
+    body.remove_prefix(std::min(body.find('\n'), body.size() - 1) + 1);
+  }
+  return text.substr(0, text.size() - body.size());
+}
+
+absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view header,
+                             bool needs_reference_order) {
+  constexpr char kMissingLine[] = "the output's header lacks";
+  if (absl::StartsWith(output_header, header)) return absl::OkStatus();
+  const HeaderLines output_lines = SplitHeader(output_header);
+  const HeaderLines lines = SplitHeader(header);
+  for (const auto field : {&HeaderLines::references, &HeaderLines::read_groups}) {
+    std::vector<std::string> declarations = output_lines.*field;
+    std::ranges::sort(declarations);
+    for (const std::string& line : lines.*field) {
+      if (!std::ranges::binary_search(declarations, line))
+        return MakeHeaderError(line, kMissingLine);
+    }
+  }
+  const auto reference = std::ranges::mismatch(lines.references, output_lines.references).in1;
+  if (needs_reference_order && reference != lines.references.end()) {
+    return MakeHeaderError(*reference,
+                           "has another index in the output's header, as only SAM output permits");
+  }
+  if (lines.other_lines.size() <= output_lines.other_lines.size()) return absl::OkStatus();
+  return MakeHeaderError(lines.other_lines.back(), kMissingLine);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "genomics/alignments/encoding_request.h"
+
+namespace flockfork {
+
+// Converts the BAM file on standard input to FASTQ on standard output, as `samtools fastq` does.
+absl::Status ConvertBamToFastq(MateSelection selection);
+
+}  // namespace flockfork

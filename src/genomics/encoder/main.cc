@@ -1,0 +1,145 @@
+// flockfork-encode converts the output of one task, from standard input to standard output. It is a
+// program of its own, so that htslib never shares an address space with the user's program.
+#include <array>
+#include <iostream>
+
+#include "base/file_io.h"
+#include "base/machine.h"
+#include "base/text_file.h"
+#include "genomics/alignments/output_merger.h"
+#include "genomics/encoder/fastq_writer.h"
+#include "genomics/encoder/index_builder.h"
+#include "genomics/encoder/range_merger.h"
+#include "genomics/encoder/sam_encoder.h"
+#include "protocol/map/task_output.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxCompressionThreadCount = 8;  // One parsing thread cannot supply more.
+constexpr int kBlocksPerThread = 64;
+
+absl::Status ReadStandardInput(const OutputMerger::Writer& consume_text) {
+  std::array<char, size_t{128} << 10> buffer{};
+  while (const ssize_t byte_count = read(STDIN_FILENO, buffer.data(), buffer.size())) {
+    if (byte_count < 0) return MakeErrnoError("cannot read the program's standard output");
+    FF_RETURN_IF_ERROR(consume_text(std::string_view(buffer.data(), byte_count)));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> ReadWholeInput() {
+  std::string input;
+  FF_RETURN_IF_ERROR(ReadStandardInput([&input](std::string_view text) {
+    input += text;
+    return absl::OkStatus();
+  }));
+  return input;
+}
+
+// Returns the task's output without the extracted reads, which go to kExtractedFilesFd.
+absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
+  FF_ASSIGN_OR_RETURN(std::string input, ReadWholeInput());
+  if (!extraction.IsEnabled()) return input;
+  FF_ASSIGN_OR_RETURN(ExtractedReads reads, ExtractReads(extraction, input));
+  TaskOutputEncoder encoder;
+  std::vector<TaskFile> files;
+  for (const auto& [path, content] : reads.contents_by_path) {
+    encoder.AppendText(content);
+    files.push_back({path, std::string(encoder.FinishOutput({}))});
+    encoder.StartOutput();
+  }
+  const std::string_view bytes = encoder.FinishOutput({.files = std::move(files)});
+  FF_RETURN_IF_ERROR(WriteFully(kExtractedFilesFd, std::as_bytes(std::span(bytes))));
+  return std::move(reads.sam);
+}
+
+absl::StatusOr<TaskSummary> EncodeSam(const EncodingRequest& request, std::string_view parent_text,
+                                      RunWriter* run_writer, BGZF* output) {
+  SamEncoder encoder(request, output, run_writer);
+  FF_RETURN_IF_ERROR(encoder.AppendParentText(parent_text));
+  if (request.read_extraction.IsEnabled()) {
+    FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
+    FF_RETURN_IF_ERROR(encoder.AppendText(task_text));
+  } else {
+    FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
+  }
+  return encoder.FinishText();
+}
+
+absl::StatusOr<TaskSummary> EncodeText(const EncodingRequest& request, std::string_view parent_text,
+                                       BGZF* output) {
+  size_t skipped_bytes = request.is_first_task ? 0 : SIZE_MAX;  // Of each write.
+  const auto write_text = [&](std::string_view text) {
+    text.remove_prefix(std::min(skipped_bytes, text.size()));
+    // A gzip stream of the program is not compressed again.
+    return text.starts_with("\x1f\x8b\x08")
+               ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
+               : WriteToBgzf(output, text);
+  };
+  std::optional<uint64_t> header_line_count;
+  if (request.header_line_count >= 0) header_line_count = request.header_line_count;
+  OutputMerger merger(write_text, header_line_count);
+  FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
+  FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
+  const std::string_view header = merger.FindTaskHeader(task_text);
+  if (!request.is_first_task) skipped_bytes = header.size();
+  FF_RETURN_IF_ERROR(merger.AppendTaskOutput(task_text));
+  return TaskSummary{{header.begin(), header.end()}, !task_text.empty()};
+}
+
+absl::Status WriteStandardOutput(OutputFormat format,
+                                 const std::function<absl::Status(BGZF*)>& write_content) {
+  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
+      bgzf_dopen(dup(STDOUT_FILENO), format == OutputFormat::kText ? "wu" : "w"), bgzf_close);
+  const int thread_count =
+      std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
+  if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
+    return MakeErrnoError("cannot start a BGZF writer with %d threads", thread_count);
+  }
+  FF_RETURN_IF_ERROR(write_content(output.get()));
+  return bgzf_close(output.release()) == 0 ? absl::OkStatus() : MakeErrnoError("bgzf_close failed");
+}
+
+absl::Status MergeRange() {
+  RangeMerger merger;
+  FF_RETURN_IF_ERROR(WriteStandardOutput(
+      OutputFormat::kBam, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
+  return merger.WriteSummary(STDOUT_FILENO);
+}
+
+absl::Status EncodeTaskOutput() {
+  FF_ASSIGN_OR_RETURN(const std::string request_bytes,
+                      ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
+  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
+  if (request.fastq_mates != MateSelection::kNone) return ConvertBamToFastq(request.fastq_mates);
+  if (request.sort_step == SortStep::kMerge) return MergeRange();
+  if (request.sort_step == SortStep::kIndex) return BuildIndex();
+  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
+  std::string parent_text(parent_output.text_bytes, '\0');
+  FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
+
+  const auto run_writer =
+      request.sort_step == SortStep::kWriteRuns ? std::make_unique<RunWriter>() : nullptr;
+  TaskSummary summary;
+  const auto write_content = [&](BGZF* output) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(summary, request.IsSam()
+                                     ? EncodeSam(request, parent_text, run_writer.get(), output)
+                                     : EncodeText(request, parent_text, output));
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format, write_content));
+  const std::string trailer = SerializeTrailer(std::move(summary));
+  FF_RETURN_IF_ERROR(WriteFully(STDOUT_FILENO, std::as_bytes(std::span(trailer))));
+  return run_writer == nullptr ? absl::OkStatus() : run_writer->FinishRuns(STDOUT_FILENO);
+}
+
+}  // namespace
+}  // namespace flockfork
+
+int main() {
+  hts_set_log_level(HTS_LOG_ERROR);
+  const absl::Status status = flockfork::EncodeTaskOutput();
+  if (!status.ok()) std::cerr << status.message() << '\n';
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

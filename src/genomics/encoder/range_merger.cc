@@ -1,0 +1,142 @@
+#include "genomics/encoder/range_merger.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/mman.h>
+#include <zstd.h>
+
+#include <deque>
+#include <memory>
+#include <queue>
+
+#include "base/file_io.h"
+#include "genomics/encoder/index_builder.h"
+#include "genomics/encoder/run_record.h"
+
+namespace flockfork {
+namespace {
+
+// Iterates over the records of a slice, with one block in memory.
+class SliceCursor {
+ public:
+  SliceCursor(const RunSlice& slice, std::string_view frames) : slice_(slice), frames_(frames) {}
+
+  // Returns false after the last record.
+  absl::StatusOr<bool> ReadRecord(ZSTD_DCtx* context) {
+    do {
+      if (unread_bytes_.empty() && frames_.empty()) return false;
+      if (unread_bytes_.empty()) FF_RETURN_IF_ERROR(DecompressBlock(context));
+      const auto header = TakeValue<RecordHeader>(unread_bytes_);
+      record_.core = header.core;
+      record_.l_data = static_cast<int>(header.data_bytes);
+      record_.data = reinterpret_cast<uint8_t*>(&block_[block_.size() - unread_bytes_.size()]);
+      TakePrefix(unread_bytes_, header.GetPaddedBytes());
+      key_ = ComputeSortKey(header.core);
+    } while (key_ < slice_.begin_key);
+    return key_ < slice_.end_key;
+  }
+
+  const bam1_t& GetRecord() const { return record_; }
+  uint64_t GetFileId() const { return slice_.location.file_id; }
+  std::pair<SortKey, uint32_t> GetMergeKey() const { return {key_, slice_.run_index}; }
+
+ private:
+  absl::Status DecompressBlock(ZSTD_DCtx* context) {
+    const std::string_view frame =
+        TakePrefix(frames_, ZSTD_findFrameCompressedSize(frames_.data(), frames_.size()));
+    const uint64_t block_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+    // A corrupt size must not be allocated. zstd needs 4 bytes for each 128 KiB.
+    block_.resize(block_bytes / ZSTD_BLOCKSIZE_MAX <= frame.size() / 4 ? block_bytes : 0);
+    unread_bytes_ = block_;
+    const size_t result =
+        ZSTD_decompressDCtx(context, block_.data(), block_.size(), frame.data(), frame.size());
+    if (ZSTD_isError(result) == 0) return absl::OkStatus();
+    return absl::DataLossError(absl::StrFormat("a block of sorted run %d is corrupt: %s",
+                                               slice_.run_index, ZSTD_getErrorName(result)));
+  }
+
+  RunSlice slice_;
+  std::string_view frames_;
+  std::string block_;
+  std::string_view unread_bytes_;  // Of block_.
+  bam1_t record_{};                // Refers to block_.
+  SortKey key_ = 0;
+};
+
+void AddToIndex(const bam1_t& record, uint64_t end_offset, std::vector<IndexEntry>& entries) {
+  const auto get_windows = [](const IndexEntry& entry) {
+    return std::tuple(entry.reference_id, entry.begin_position >> kIndexWindowShift,
+                      (entry.end_position - 1) >> kIndexWindowShift);
+  };
+  const IndexEntry entry{record.core.tid, record.core.pos, bam_endpos(&record)};
+  if (entries.empty() || get_windows(entries.back()) != get_windows(entry)) {
+    entries.push_back(entry);
+  }
+  IndexEntry& last_entry = entries.back();
+  last_entry.end_offset = end_offset;
+  ++((record.core.flag & BAM_FUNMAP) != 0 ? last_entry.unmapped_count : last_entry.mapped_count);
+}
+
+}  // namespace
+
+absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
+  const size_t input_bytes = lseek(input_fd, 0, SEEK_END);
+  if (input_bytes == 0) return absl::OkStatus();
+  void* const mapping = mmap(nullptr, input_bytes, PROT_READ, MAP_SHARED, input_fd, 0);
+  if (mapping == MAP_FAILED) return MakeErrnoError("cannot map a range of %d bytes", input_bytes);
+  const absl::Cleanup unmap_input = [&] { munmap(mapping, input_bytes); };
+
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                     ZSTD_freeDCtx);
+  using HeapEntry = std::pair<std::pair<SortKey, uint32_t>, SliceCursor*>;
+  std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap;
+  const auto advance_cursor = [&](SliceCursor& cursor) {
+    const absl::StatusOr<bool> has_record = cursor.ReadRecord(context.get());
+    if (!has_record.ok()) summary_.lost_file_ids.push_back(cursor.GetFileId());
+    if (has_record.value_or(false)) heap.emplace(cursor.GetMergeKey(), &cursor);
+  };
+  std::deque<SliceCursor> cursors;
+  for (std::string_view input(static_cast<const char*>(mapping), input_bytes); !input.empty();) {
+    const auto header = TakeValue<SliceHeader>(input);
+    advance_cursor(cursors.emplace_back(header.slice, TakePrefix(input, header.frame_bytes)));
+  }
+  for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids.empty();) {
+    SliceCursor& cursor = *heap.top().second;
+    heap.pop();
+    const int record_bytes = bam_write1(output, &cursor.GetRecord());
+    if (record_bytes < 0) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "cannot write the record of the read %s as BAM", bam_get_qname(&cursor.GetRecord())));
+    }
+    offset += record_bytes;
+    AddToIndex(cursor.GetRecord(), offset, summary_.index_entries);
+    summary_.checksum += ComputeRecordChecksum(cursor.GetRecord());
+    advance_cursor(cursor);
+  }
+  return absl::OkStatus();
+}
+
+// A BGZF writer with threads has no valid bgzf_tell, so the offsets come from the finished blocks.
+absl::Status RangeMerger::WriteSummary(int output_fd) {
+  constexpr uint64_t kBlockSizeFieldOffset = 16;  // BSIZE, which is the size minus 1.
+  uint64_t block_offset = 0;
+  uint64_t uncompressed_offset = 0;
+  auto entry = summary_.index_entries.begin();
+  while (entry != summary_.index_entries.end()) {
+    FF_ASSIGN_OR_RETURN(const uint16_t size_field,
+                        ReadValueAt<uint16_t>(output_fd, block_offset + kBlockSizeFieldOffset));
+    const uint64_t next_offset = block_offset + size_field + 1;
+    FF_ASSIGN_OR_RETURN(const uint32_t content_bytes,
+                        ReadValueAt<uint32_t>(output_fd, next_offset - sizeof(uint32_t)));
+    for (; entry != summary_.index_entries.end(); ++entry) {
+      const uint64_t offset_in_block = entry->end_offset - uncompressed_offset;
+      if (offset_in_block >= content_bytes && offset_in_block > 0) break;
+      entry->end_offset = block_offset << kVirtualOffsetShift | offset_in_block;
+    }
+    block_offset = next_offset;
+    uncompressed_offset += content_bytes;
+  }
+  const std::string trailer = SerializeTrailer(std::move(summary_));
+  return WriteFully(output_fd, std::as_bytes(std::span(trailer)));
+}
+
+}  // namespace flockfork

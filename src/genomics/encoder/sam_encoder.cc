@@ -1,0 +1,169 @@
+#include "genomics/encoder/sam_encoder.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <array>
+
+namespace flockfork {
+namespace {
+
+using MandatoryFields = std::array<std::string_view, 11>;
+constexpr std::array<size_t, 4> kUnsignedFieldIndexes = {1, 3, 4, 7};  // FLAG, POS, MAPQ, PNEXT.
+constexpr size_t kReferenceNameIndex = 2;
+constexpr size_t kMateReferenceNameIndex = 6;
+constexpr size_t kTemplateLengthIndex = 8;
+constexpr std::string_view kReadGroupPrefix = "\tRG:Z:";
+constexpr size_t kMaxQuotedBytes = 60;
+
+absl::StatusOr<MandatoryFields> SplitRecord(const std::string& line) {
+  MandatoryFields fields;
+  std::string_view remainder = line;
+  for (std::string_view& field : fields) {
+    field = remainder.substr(0, remainder.find('\t'));
+    remainder.remove_prefix(std::min(field.size() + 1, remainder.size()));
+  }
+  const auto is_unsigned = [&fields](size_t index) {
+    return std::ranges::all_of(fields[index], absl::ascii_isdigit);
+  };
+  // For a read without bases, some aligners leave SEQ and QUAL empty.
+  if (!fields[kTemplateLengthIndex].empty() &&
+      std::ranges::all_of(kUnsignedFieldIndexes, is_unsigned)) {
+    return fields;
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "BAM output and --read-group need SAM, but the program wrote a line that is not SAM: \"%s\"; "
+      "make it write SAM (-a for minimap2)",
+      absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
+}
+
+}  // namespace
+
+absl::Status WriteToBgzf(BGZF* output, std::string_view text) {
+  if (text.empty() || bgzf_write(output, text.data(), text.size()) >= 0) return absl::OkStatus();
+  return MakeErrnoError("bgzf_write failed");
+}
+
+absl::Status SamEncoder::AppendParentText(std::string_view text) {
+  FF_RETURN_IF_ERROR(AppendText(text));
+  is_in_parent_text_ = false;
+  parent_line_bytes_ = line_.size();
+  return absl::OkStatus();
+}
+
+absl::Status SamEncoder::AppendText(std::string_view text) {
+  summary_.has_output |= !is_in_parent_text_ && !text.empty();
+  for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+    line_ += text.substr(0, end);
+    FF_RETURN_IF_ERROR(EncodeLine());
+    line_.clear();
+    text.remove_prefix(end + 1);
+  }
+  line_ += text;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<TaskSummary> SamEncoder::FinishText() {
+  // A later task without output does not complete the parent's last line.
+  if (!line_.empty() && (request_.is_first_task || summary_.has_output)) {
+    FF_RETURN_IF_ERROR(EncodeLine());
+  }
+  FF_RETURN_IF_ERROR(FinishHeader());
+  return std::move(summary_);
+}
+
+bool SamEncoder::IsHeaderLine() const {
+  return is_in_header_ && line_.size() > 3 && line_[0] == '@' && line_[3] == '\t';
+}
+
+absl::Status SamEncoder::EncodeLine() {
+  if (line_.ends_with('\r')) line_.pop_back();
+  size_t parent_bytes = std::min(std::exchange(parent_line_bytes_, 0), line_.size());
+  if (!request_.is_first_task && !IsHeaderLine()) line_.erase(0, std::exchange(parent_bytes, 0));
+  if (IsHeaderLine()) {
+    AddHeaderLine(parent_bytes);
+    return absl::OkStatus();
+  }
+  FF_RETURN_IF_ERROR(FinishHeader());
+  if (is_in_parent_text_ && !request_.is_first_task) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const MandatoryFields fields, SplitRecord(line_));
+  const bool is_bam = request_.format == OutputFormat::kBam;
+  if (is_bam) {
+    FF_RETURN_IF_ERROR(CheckReferenceName(fields[kReferenceNameIndex]));
+    FF_RETURN_IF_ERROR(CheckReferenceName(fields[kMateReferenceNameIndex]));
+  }
+  if (!request_.read_group_id.empty()) {
+    SetReadGroupTag(fields.back().data() + fields.back().size() - line_.data());
+  }
+  if (is_bam) return WriteBamRecord();
+  line_ += '\n';
+  return WriteToBgzf(output_, line_);
+}
+
+void SamEncoder::AddHeaderLine(size_t parent_bytes) {
+  const bool is_replaced = line_.starts_with("@RG") && !request_.read_group_lines.empty();
+  if (!is_in_parent_text_ && (!is_replaced || parent_bytes > 0)) {
+    const std::string_view task_part = std::string_view(line_).substr(parent_bytes);
+    summary_.header.insert(summary_.header.end(), task_part.begin(), task_part.end());
+    summary_.header.push_back('\n');
+  }
+  if (is_replaced) return;
+  if (line_.starts_with("@PG")) AddReadGroupLines();
+  absl::StrAppend(&header_text_, line_, "\n");
+}
+
+void SamEncoder::AddReadGroupLines() {
+  if (std::exchange(has_read_group_lines_, true)) return;
+  for (const auto& line : request_.read_group_lines) absl::StrAppend(&header_text_, line, "\n");
+}
+
+absl::Status SamEncoder::FinishHeader() {
+  if (!std::exchange(is_in_header_, false)) return absl::OkStatus();
+  AddReadGroupLines();
+  if (request_.format != OutputFormat::kBam) {
+    return request_.is_first_task ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
+  }
+  header_.reset(sam_hdr_parse(header_text_.size(), header_text_.c_str()));
+  if (header_ == nullptr) return absl::InvalidArgumentError("the program's SAM header is invalid");
+  if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
+  if (request_.is_first_task && bam_hdr_write(output_, header_.get()) != 0) {
+    return MakeErrnoError("bam_hdr_write failed");
+  }
+  return absl::OkStatus();
+}
+
+void SamEncoder::SetReadGroupTag(size_t tags_offset) {
+  // A record has two tags if, for example, `bwa mem -R` also copies one from the read's comment.
+  size_t tag_offset = line_.size();
+  for (size_t offset = line_.find(kReadGroupPrefix, tags_offset); offset != std::string::npos;
+       offset = line_.find(kReadGroupPrefix, offset)) {
+    line_.erase(offset, line_.find('\t', offset + 1) - offset);
+    tag_offset = offset;
+  }
+  line_.insert(tag_offset, request_.read_group_id).insert(tag_offset, kReadGroupPrefix);
+}
+
+// sam_parse1 would turn a record with an unknown name into an unmapped one.
+absl::Status SamEncoder::CheckReferenceName(std::string_view name) const {
+  if (name == "*" || name == "=") return absl::OkStatus();
+  const std::string terminated_name(name);
+  if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "BAM output needs an @SQ header line for the reference sequence \"%s\", but the program "
+      "wrote none; make it write its whole SAM header",
+      terminated_name));
+}
+
+absl::Status SamEncoder::WriteBamRecord() {
+  kstring_t text{.l = line_.size(), .m = line_.size() + 1, .s = line_.data()};
+  if (sam_parse1(&text, header_.get(), record_.get()) >= 0 && record_->core.pos < INT32_MAX) {
+    if (run_writer_ != nullptr) return run_writer_->AddRecord(*record_);
+    if (bam_write1(output_, record_.get()) >= 0) return absl::OkStatus();
+  }
+  // sam_parse1 has replaced the tab after the read name with NUL.
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "cannot convert the SAM record of the read %s to BAM", line_.substr(0, line_.find('\0'))));
+}
+
+}  // namespace flockfork

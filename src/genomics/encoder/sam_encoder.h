@@ -1,0 +1,54 @@
+#pragma once
+
+#include <htslib/bgzf.h>
+#include <htslib/sam.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "genomics/alignments/encoding_request.h"
+#include "genomics/encoder/run_writer.h"
+
+namespace flockfork {
+
+absl::Status WriteToBgzf(BGZF* output, std::string_view text);
+
+// Sets the read groups in one task's SAM text, and writes it as text or as BAM.
+class SamEncoder {
+ public:
+  // Unless `run_writer` is null, it gets the records, and `output` only the header.
+  SamEncoder(const EncodingRequest& request, BGZF* output, RunWriter* run_writer)
+      : request_(request), output_(output), run_writer_(run_writer) {}
+
+  // Call it first, with what the program wrote before the fork. Only the first task writes that.
+  absl::Status AppendParentText(std::string_view text);
+  // Takes the header and the records in pieces of any size.
+  absl::Status AppendText(std::string_view text);
+  absl::StatusOr<TaskSummary> FinishText();
+
+ private:
+  absl::Status EncodeLine();
+  bool IsHeaderLine() const;
+  void AddHeaderLine(size_t parent_bytes);
+  void AddReadGroupLines();
+  absl::Status FinishHeader();
+  void SetReadGroupTag(size_t tags_offset);
+  absl::Status CheckReferenceName(std::string_view name) const;
+  absl::Status WriteBamRecord();
+
+  const EncodingRequest& request_;
+  BGZF* const output_;
+  RunWriter* const run_writer_;
+  std::string line_;  // Without its line end.
+  std::string header_text_;
+  TaskSummary summary_;
+  size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
+  bool is_in_parent_text_ = true;
+  bool is_in_header_ = true;
+  bool has_read_group_lines_ = false;
+  std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header_{nullptr, sam_hdr_destroy};
+  std::unique_ptr<bam1_t, decltype(&bam_destroy1)> record_{bam_init1(), bam_destroy1};
+};
+
+}  // namespace flockfork

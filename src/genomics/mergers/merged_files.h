@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <map>
+#include <optional>
+
+#include "genomics/alignments/read_extraction.h"
+#include "genomics/mergers/file_merger.h"
+#include "output/output_file.h"
+#include "proto/map.pb.h"
+#include "protocol/map/task_output.h"
+
+namespace flockfork {
+
+struct MergeOptions {
+  std::optional<std::string> file_prefix;  // Replaces the directory of each path of the plan.
+  bool collects_files = false;  // --collect-directory receives the files that have no merger.
+  std::vector<std::string> job_paths;  // The inputs and the other outputs.
+  bool has_read_groups = false;
+};
+
+std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
+                                         const proto::MergePlan& plan);
+
+ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
+
+// Executes the merge plan of a program. Only DiscardFiles and, after StartMerge, HasMerger can be
+// concurrent with other calls.
+class MergedFiles {
+ public:
+  absl::Status StartMerge(const proto::ProgramDescription& program, MergeOptions options);
+
+  bool HasMerger(const TaskFile& file) const { return FindFileIndex(file.path).ok(); }
+
+  // Returns the program's output before its fork point, with the user's arguments in a SAM header.
+  static std::string RestoreHeader(const proto::ProgramDescription& program);
+
+  // Call it once for each task, in input order. Fails for a file that is neither merged nor
+  // collected, and for a merged file that only some tasks write.
+  absl::Status AddTaskOutput(const TaskOutput& output);
+
+  // Writes what depends on all tasks. Returns the merged text for the program's standard error,
+  // once all files are durable under their real paths.
+  absl::StatusOr<std::string> CommitFiles();
+
+  // Until this call, the end of the process deletes the files that CommitFiles has created.
+  void KeepFiles();
+
+  // Deletes the temporary files, and those that CommitFiles has created without replacing one.
+  void DiscardFiles();
+
+ private:
+  struct File {
+    std::filesystem::path task_path;
+    std::filesystem::path destination;
+    std::unique_ptr<FileMerger> merger;
+    bool has_alignments = false;
+    size_t task_count = 0;  // Of those that have written the file.
+    UniqueFd lock;
+  };
+
+  absl::StatusOr<size_t> FindFileIndex(const std::filesystem::path& task_path) const;
+  absl::Status ClaimDestination(File& file);
+  absl::Status OpenOutput(const File& file);
+  absl::Status WriteTaskParts(const std::map<size_t, absl::StatusOr<std::string>>& parts_by_index);
+  absl::Status WriteResult(const File& file, const absl::StatusOr<std::string>& result);
+
+  MergeOptions options_;
+  bool has_shared_paths_ =
+      false;  // Other jobs of a resident parent can have the same destinations.
+  std::vector<File> files_;
+  size_t task_count_ = 0;
+  std::unique_ptr<FileMerger> log_merger_;  // Can be null.
+  absl::Mutex mutex_;
+  std::map<std::filesystem::path, OutputFile> outputs_ ABSL_GUARDED_BY(mutex_);
+  // With the result of ReadFileIdentity for each.
+  std::map<std::filesystem::path, std::pair<uint64_t, int64_t>> new_paths_ ABSL_GUARDED_BY(mutex_);
+  bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace flockfork

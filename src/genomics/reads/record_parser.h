@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "genomics/reads/line_scanner.h"
+
+namespace flockfork {
+
+struct RecordSize {
+  size_t header_bytes = 0;
+  size_t base_count = 0;
+};
+
+// Reads and validates FASTQ or FASTA records. Errors name the file and the record, counted from 1.
+// Not thread-safe.
+class RecordParser {
+ public:
+  // Only the start of a file is checked for the signatures of other formats.
+  RecordParser(std::string path, TextSource& source, bool is_file_start = true)
+      : path_(std::move(path)), lines_(source), is_file_start_(is_file_start) {}
+
+  // Skips blank lines, and returns whether another record follows.
+  absl::StatusOr<bool> FindRecord();
+
+  // Consumes the record that FindRecord found. If `text` is not null, appends the record in the
+  // form that every aligner accepts: LF line ends, no blank lines, and four lines for FASTQ. Bases
+  // and quality values lose trailing white space, and the header keeps it.
+  absl::Status ReadRecord(std::string* text);
+
+  // A faster FindRecord and ReadRecord for a buffered FASTQ record that already has that form.
+  // Returns false, and consumes nothing, in any other case.
+  bool ReadNormalizedRecord(std::string* text);
+
+  // Returns the name of the record that FindRecord found, without a suffix such as "/1".
+  std::string_view GetTemplateName() const;
+
+  // After FindRecord, returns the offset of the record found, or of the end of the text.
+  uint64_t GetOffset() const { return lines_.GetOffset(); }
+  uint64_t GetRecordIndex() const { return record_index_; }
+  const RecordSize& GetLastRecordSize() const { return last_record_size_; }
+  char GetHeaderMarker() const { return header_marker_; }
+  bool IsFasta() const { return header_marker_ == '>'; }
+  // Returns true only if another record follows and has a name. Reads no text.
+  bool IsBeforeNamedRecord() const {
+    const std::string_view text = lines_.GetBufferedText();
+    return text.size() > 1 && text[0] == header_marker_ && text[1] > ' ';
+  }
+  // Of the record that FindRecord found.
+  bool HasEmptyHeader() const { return header_.size() == 1; }
+
+  absl::Status MakeRecordError(absl::string_view cause) const;
+
+ private:
+  std::optional<std::string_view> SkipBlankLines();
+  absl::Status CheckFirstHeader() const;
+  absl::Status ReadFastqBody(std::string* text);
+  absl::Status ReadQuality(size_t base_count, size_t sequence_line_count, std::string* text);
+  absl::Status ReadFastaBody(std::string* text);
+  absl::Status CheckFileEnd() const;
+
+  std::string path_;
+  LineScanner lines_;
+  bool is_file_start_;
+  uint64_t record_index_ = 0;
+  char header_marker_ = '\0';  // '@' or '>', as in the first record.
+  std::string_view header_;
+  RecordSize last_record_size_;
+  size_t max_unit_bytes_ = 0;  // The longest FASTA line or FASTQ record so far.
+};
+
+}  // namespace flockfork

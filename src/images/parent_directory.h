@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/peer_identity.h"
+#include "maintenance/host_context.h"
+#include "store/parent_catalog.h"
+
+namespace flockfork {
+
+// The resident parents of the whole pool. etcd maps a name to a host, and that host is asked
+// whether the parent exists, so neither a restart nor an expired lease has to be recorded.
+class ParentDirectory {
+ public:
+  explicit ParentDirectory(const HostContext& context)
+      : context_(context), catalog_(context.etcd) {}
+
+  // Writes or renews `record`. Returns AlreadyExists if its name belongs to another parent, unless
+  // that has ended or its host neither answers nor holds a lease.
+  absl::Status ClaimName(const proto::ParentRecord& record);
+
+  // Returns the parents that are at their fork point and that `caller` may see.
+  absl::StatusOr<std::vector<proto::ParentStatus>> ListParents(const PeerIdentity& caller);
+
+  // Passes `payload` at most once to the parent `name` of `owner_uid`, and waits for its response
+  // until `is_canceled` returns true.
+  absl::StatusOr<std::string> CallParent(uid_t owner_uid, const std::string& name,
+                                         const std::string& payload,
+                                         const std::function<bool()>& is_canceled);
+
+ private:
+  absl::StatusOr<proto::ParentStatus> ProbeParent(const proto::ParentRecord& record) const;
+  // Waits through a restart of the parent's daemon.
+  absl::StatusOr<proto::ParentRecord> FindParent(uid_t owner_uid, const std::string& name);
+  bool MayHoldLease(const proto::HostReference& host) const;
+
+  const HostContext& context_;
+  ParentCatalog catalog_;
+};
+
+}  // namespace flockfork

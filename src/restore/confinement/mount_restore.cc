@@ -1,0 +1,248 @@
+#include "restore/confinement/mount_restore.h"
+
+#include <sys/stat.h>
+
+#include "process/file_credentials.h"
+#include "process/mount_table.h"
+#include "restore/confinement/mount_tree.h"
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+enum class InodeMatch { kOtherFileSystem, kOtherInode, kSameInode };
+
+// The local file systems of machines that were installed from one disk image have equal IDs.
+InodeMatch CompareInode(int fd, const proto::InodeIdentity& expected) {
+  const absl::StatusOr<proto::InodeIdentity> actual =
+      GetInodeIdentity(fd, /*is_local=*/!expected.boot_id().empty());
+  if (!actual.ok()) return InodeMatch::kOtherInode;
+  if (actual->file_system_id() != expected.file_system_id() ||
+      actual->boot_id() != expected.boot_id()) {
+    return InodeMatch::kOtherFileSystem;
+  }
+  return actual->inode() == expected.inode() ? InodeMatch::kSameInode : InodeMatch::kOtherInode;
+}
+
+// On a file system that the parent's host has too, a source must be the same file. The guest must
+// also be able to reach it, because the private /tmp of another job may have the same path. Only a
+// local file system is exempt: NFS and FUSE report no ID, and a user's server chooses inode
+// numbers.
+bool IsPermittedSource(const proto::Mount& mount, int source_fd, bool is_reachable) {
+  if (!mount.has_source_identity()) return is_reachable;
+  const InodeMatch match = CompareInode(source_fd, mount.source_identity());
+  if (is_reachable) return match != InodeMatch::kOtherInode;
+  return match == InodeMatch::kSameInode && !mount.source_identity().boot_id().empty();
+}
+
+// Does not ask a file server. Another user's FUSE mount reports no type.
+bool IsDirectory(int fd) {
+  struct statx status {};
+  return statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+         S_ISDIR(status.stx_mode);
+}
+
+class MountRestorer {
+ public:
+  MountRestorer(const MountRequest& request, MountTable host_mounts)
+      : request_(request), host_mounts_(std::move(host_mounts)), tree_(request.credentials) {}
+
+  absl::StatusOr<UniqueFd> BuildRoot() {
+    OpenHostSources();
+    // A bind mount of the root directory would include the mounts that the next steps put there.
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::BindHostSource));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::MaskOmittedHostMounts));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::CreateOwnSource));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::AttachSource));
+    FF_RETURN_IF_ERROR(AddContext(AttachSocket(), "mounting " + request_.socket_path));
+    return tree_.FinishTree();
+  }
+
+ private:
+  struct PendingMount {
+    proto::Mount mount;
+    UniqueFd source;
+  };
+  using Step = absl::Status (MountRestorer::*)(const proto::Mount&, UniqueFd& source);
+
+  absl::Status ApplyStep(Step step) {
+    for (auto& [path, entry] : mounts_) {
+      FF_RETURN_IF_ERROR(
+          AddContext((this->*step)(entry.mount, entry.source), "restoring the mount at " + path));
+    }
+    return absl::OkStatus();
+  }
+
+  UniqueFd OpenHostPath(const proto::Mount& mount) const {
+    if (mount.host_path().empty()) return {};
+    const uint64_t flags = O_PATH | (mount.is_directory() ? O_DIRECTORY : 0);  // Triggers autofs.
+    return OpenWithoutLinks(host_root_.Get(), mount.host_path(), flags).value_or(UniqueFd());
+  }
+
+  void OpenHostSources() {
+    {
+      const ScopedFileCredentials guest_credentials(request_.credentials);
+      for (const proto::Mount& mount : request_.mounts) {
+        mounts_[mount.mount_point()] = {mount, OpenHostPath(mount)};
+      }
+    }
+    for (auto entry = mounts_.begin(); entry != mounts_.end();) {
+      auto& [mount, source] = entry->second;
+      const bool is_reachable = source.IsValid();
+      if (!is_reachable) source = OpenHostPath(mount);
+      if (!source.IsValid()) {
+        entry = mount.is_optional() ? mounts_.erase(entry) : std::next(entry);
+        continue;
+      }
+      if (mount.is_optional()) mount.set_is_directory(IsDirectory(source.Get()));
+      if (!IsPermittedSource(mount, source.Get(), is_reachable)) source.Reset();
+      ++entry;
+    }
+  }
+
+  // A bind mount that omits a mount of this host would show the files below that one, which the
+  // kernel lets no user do. Adds a placeholder for each.
+  absl::Status MaskOmittedHostMounts(const proto::Mount& mount, UniqueFd& source) {
+    if (!source.IsValid() || mount.host_path().empty()) return absl::OkStatus();
+    for (const MountEntry* entry : host_mounts_.ListMountsBelow(mount.host_path())) {
+      if (mount.is_recursive() && !entry->is_unbindable) continue;
+      const std::string path =
+          RebasePath(entry->mount_point, mount.host_path(), mount.mount_point());
+      std::filesystem::path enclosing_path = path;
+      while (!mounts_.contains(enclosing_path)) enclosing_path = enclosing_path.parent_path();
+      if (enclosing_path != mount.mount_point()) continue;
+      const auto root = OpenWithoutLinks(host_root_.Get(), entry->mount_point);
+      proto::Mount& placeholder = mounts_[path].mount;
+      placeholder.set_mount_point(path);
+      placeholder.set_is_optional(true);
+      placeholder.set_is_directory(!root.ok() || IsDirectory(root->Get()));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status BindHostSource(const proto::Mount& mount, UniqueFd& source) {
+    if (mount.file_system_type() == "proc" && mount.options().empty()) {
+      FF_ASSIGN_OR_RETURN(source, OpenWithoutLinks(host_root_.Get(), "/proc"));
+    }
+    if (!source.IsValid()) return absl::OkStatus();
+    // The kernel refuses to bind some mounts, such as an unbindable one. They count as missing.
+    absl::StatusOr<UniqueFd> bind_mount =
+        CreateBindMount(source.Get(), mount.is_recursive(), mount.recursive_attributes(),
+                        mount.receives_mounts() ? MS_SLAVE : MS_PRIVATE);
+    if (absl::IsInvalidArgument(bind_mount.status())) bind_mount = UniqueFd();
+    FF_ASSIGN_OR_RETURN(source, std::move(bind_mount));
+    return absl::OkStatus();
+  }
+
+  absl::Status CreateOwnSource(const proto::Mount& mount, UniqueFd& source) {
+    if (source.IsValid()) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(source, CreateFileSystem(mount));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<UniqueFd> CreateFileSystem(const proto::Mount& mount) {
+    const std::vector<std::string> options(mount.options().begin(), mount.options().end());
+    const std::string& type = mount.file_system_type();
+    if (type == "tmpfs") return tree_.CreateTmpfs(mount.files(), options);
+    if (type == "devpts") return CreateDetachedMount(type, options, /*attributes=*/0);
+    if (type == "proc") {
+      return CreateDetachedMount(request_.procfs_contexts.at(mount.mount_point()).Get(), options,
+                                 /*attributes=*/0);
+    }
+    // A placeholder hides what the missing source would. It cannot be listed or opened, so that it
+    // does not pass for an empty directory or file. map/worker/task_file_log.cc relies on the mode.
+    google::protobuf::RepeatedPtrField<proto::CopiedFile> files;
+    if (IsTemporaryDirectory(mount.mount_point())) {
+      files.Add()->set_mode(S_IFDIR | 01777);
+    } else {
+      files.Add()->set_mode(mount.is_directory() ? S_IFDIR | 0111 : S_IFSOCK);
+      placeholder_paths_.insert(mount.mount_point());
+    }
+    return tree_.CreateTmpfs(files);
+  }
+
+  // A rename on a shared file system is detected. On any other, only an earlier clone of this host
+  // could have made one, which is prevented.
+  absl::Status EnsureDirectoryIsUnmoved(const proto::Mount& mount) const {
+    if (!mount.has_directory_identity()) return absl::OkStatus();
+    const auto expected_path = std::filesystem::path(mount.mount_point()).parent_path();
+    std::filesystem::path path = expected_path;
+    while (path != "/" && absl::IsNotFound(tree_.OpenPath(path).status())) {
+      path = path.parent_path();
+    }
+    FF_ASSIGN_OR_RETURN(const UniqueFd directory, OpenMountPoint(path));
+    const InodeMatch match = CompareInode(directory.Get(), mount.directory_identity());
+    if (match == InodeMatch::kOtherFileSystem) return tree_.PinDirectory(path);
+    if (match == InodeMatch::kSameInode && path == expected_path) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s has been renamed or removed since the fork, so the clone could see "
+                        "what the mount hides",
+                        expected_path.native()));
+  }
+
+  // A network file system can deny root what it permits the guest.
+  absl::StatusOr<UniqueFd> OpenMountPoint(const std::string& path) const {
+    absl::StatusOr<UniqueFd> mount_point = tree_.OpenPath(path);
+    if (!absl::IsPermissionDenied(mount_point.status())) return mount_point;
+    const ScopedFileCredentials guest_credentials(request_.credentials);
+    return tree_.OpenPath(path);
+  }
+
+  absl::Status AttachSource(const proto::Mount& mount, UniqueFd& source) {
+    const std::string& path = mount.mount_point();
+    const bool is_placeholder = placeholder_paths_.contains(path);
+    const uint64_t attributes = mount.attributes() | (is_placeholder ? MOUNT_ATTR_RDONLY : 0);
+    if (path == "/") return tree_.AttachMount(std::move(source), path, -1, attributes);
+    FF_RETURN_IF_ERROR(EnsureDirectoryIsUnmoved(mount));
+    absl::StatusOr<UniqueFd> mount_point = OpenMountPoint(path);
+    if (mount.is_optional() && !mount_point.ok()) return absl::OkStatus();
+    if (absl::IsNotFound(mount_point.status())) {
+      mount_point = tree_.CreateMountPoint(path, mount.is_directory());
+    }
+    FF_RETURN_IF_ERROR(mount_point.status());
+    absl::Status status =
+        tree_.AttachMount(std::move(source), path, mount_point->Get(), attributes);
+    return mount.is_optional() && absl::IsNotFound(status) ? absl::OkStatus() : status;
+  }
+
+  absl::Status AttachSocket() {
+    std::error_code error;
+    const std::string path = std::filesystem::canonical(request_.socket_path, error);
+    if (error) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(const UniqueFd socket, OpenWithoutLinks(host_root_.Get(), path));
+    FF_ASSIGN_OR_RETURN(const proto::InodeIdentity identity,
+                        GetInodeIdentity(socket.Get(), /*is_local=*/true));
+    // The clone uses the configured path, in which the tree may have the host's symbolic links.
+    std::string target = std::filesystem::path(request_.socket_path).lexically_normal();
+    absl::StatusOr<UniqueFd> mount_point = tree_.CreateMountPoint(target, /*is_directory=*/false);
+    if (!mount_point.ok()) mount_point = tree_.CreateMountPoint(path, /*is_directory=*/false);
+    FF_RETURN_IF_ERROR(mount_point.status());
+    if (CompareInode(mount_point->Get(), identity) == InodeMatch::kSameInode)
+      return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(UniqueFd mount, CreateBindMount(socket.Get(), /*is_recursive=*/false));
+    return tree_.AttachMount(std::move(mount), path, mount_point->Get(), MOUNT_ATTR_RDONLY);
+  }
+
+  const MountRequest& request_;
+  const UniqueFd host_root_{open("/", O_PATH | O_CLOEXEC)};
+  const MountTable host_mounts_;
+  MountTree tree_;
+  std::map<std::string, PendingMount> mounts_;  // By mount point.
+  std::set<std::string> placeholder_paths_;
+};
+
+}  // namespace
+
+absl::StatusOr<UniqueFd> RestoreMounts(const MountRequest& request) {
+  // The clone's procfs does not show this thread.
+  FF_ASSIGN_OR_RETURN(const UniqueFd thread_directory, OpenProcFile(gettid(), ".", O_PATH));
+  if (unshare(CLONE_FS) != 0 || setns(request.mount_namespace.Get(), CLONE_NEWNS) != 0) {
+    return MakeErrnoError("entering the clone's mount namespace failed");
+  }
+  FF_ASSIGN_OR_RETURN(const UniqueFd mountinfo,
+                      OpenWithoutLinks(thread_directory.Get(), "mountinfo", O_RDONLY));
+  FF_ASSIGN_OR_RETURN(MountTable host_mounts, ReadMountTable(mountinfo.Get()));
+  return MountRestorer(request, std::move(host_mounts)).BuildRoot();
+}
+
+}  // namespace flockfork
