@@ -38,7 +38,7 @@ function(flockfork_add_test name)
   flockfork_use_precompiled_headers(${name}_test)
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  if(FLOCKFORK_SANITIZE_THREADS AND name MATCHES "^(config|doctor|guest|map_worker|report|simulator)$")
+  if(FLOCKFORK_SANITIZE_THREADS AND name MATCHES "^(config|doctor|guest|report|simulator)$")
     return()  # These have one thread, or are guests.
   endif()
   add_dependencies(unit_tests ${name}_test)

@@ -9,4 +9,9 @@ inline std::filesystem::path GetLibraryDirectory() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib";
 }
 
+// Returns PREFIX/bin.
+inline std::filesystem::path GetProgramDirectory() {
+  return GetLibraryDirectory().parent_path() / "bin";
+}
+
 }  // namespace flockfork

@@ -3,9 +3,11 @@ flockfork_add_test(guest_connection SOURCES guest_connection_test.cc LIBRARIES f
 flockfork_add_fuzzer(guest_connection
   SOURCES guest_connection_fuzzer.cc LIBRARIES ff_guest_connection)
 
-add_executable(flockforkd
-  daemon.cc guest_session.cc main.cc pager_setup.cc process_session.cc slurm_enforcement.cc
-  task_queue_calls.cc task_session.cc fork_check.cc container_socket.cc parent_recovery.cc)
+flockfork_list_sources(sources test_sources EXCLUDE guest_connection.cc)
+add_executable(flockforkd main.cc ${sources})
+if(NOT FLOCKFORK_SANITIZE_THREADS)
+  add_dependencies(flockforkd flockfork-worker)
+endif()
 target_link_libraries(flockforkd PRIVATE ff_admin ff_cluster ff_etcd_member ff_guest_connection ff_tasks)
 target_compile_definitions(flockforkd PRIVATE FLOCKFORK_VERSION="${PROJECT_VERSION}")
 flockfork_install_target(flockforkd)

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "admin/admin_server.h"
+#include "base/installation.h"
 #include "base/machine.h"
 #include "base/random.h"
 #include "base/text_file.h"
@@ -155,6 +156,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     return absl::ErrnoToStatus(error.value(), "creating " + config.runtime_directory.string());
   }
 
+  const auto worker_mount = WorkerMount::Create(GetProgramDirectory());
+  FF_RETURN_IF_ERROR(
+      AddContext(worker_mount.status(),
+                 "flockforkd needs flockfork-worker and flockfork-encode in its own directory"));
   FF_ASSIGN_OR_RETURN(const auto data_directory,
                       DataDirectory::Open(config.data_directory, config.min_free_disk_bytes));
   FF_ASSIGN_OR_RETURN(
@@ -219,7 +224,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     const auto guest_server = UnixServer::Start(
         config.GetGuestSocketPath(), [&](UniqueFd socket, const PeerIdentity& guest) {
           GuestConnection connection(std::move(socket));
-          ServeGuestCall(context, table, tasks, guest, connection);
+          ServeGuestCall(context, table, tasks, *worker_mount, guest, connection);
         });
     FF_RETURN_IF_ERROR(guest_server.status());
     FF_RETURN_IF_ERROR(LinkContainerSocket(config));

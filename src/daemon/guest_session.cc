@@ -40,11 +40,12 @@ std::function<absl::Status()> MakeVerifier(const std::shared_ptr<CloneAttempt>& 
 class GuestSession {
  public:
   GuestSession(const ClusterContext& context, ForkTable& table, TaskService& tasks,
-               const GuestProcess& guest, GuestConnection& connection,
-               const guest_protocol::Request& request)
+               const WorkerMount& worker_mount, const GuestProcess& guest,
+               GuestConnection& connection, const guest_protocol::Request& request)
       : context_(context),
         table_(table),
         tasks_(tasks),
+        worker_mount_(worker_mount),
         guest_(guest),
         connection_(connection),
         request_(request) {
@@ -88,6 +89,9 @@ class GuestSession {
       case Operation::kStartProcess:
       case Operation::kForbidFileOutput:
         return ServeProcessCall(call);
+      case Operation::kOpenWorkerDirectory:
+      case Operation::kGetCloneGrant:
+        return ServeWorkerCall();
       default:
         return DispatchMemberCall();
     }
@@ -219,6 +223,15 @@ class GuestSession {
       }
     }
     return MakeGuestError(EPERM, "only a clone can make this call");
+  }
+
+  absl::Status ServeWorkerCall() {
+    const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt();
+    const std::shared_ptr<LocalMember> member = attempt ? attempt->GetMember() : nullptr;
+    if (member == nullptr) return MakeGuestError(EPERM, "only a clone can make this call");
+    if (request_.operation == Operation::kGetCloneGrant) return SendGrant(member->GetIdentity());
+    FF_ASSIGN_OR_RETURN(const UniqueFd directory, worker_mount_.OpenDirectory());
+    return SendReplyAndDescriptor(connection_, directory.Get());
   }
 
   // Keeps this thread after the reply, until the guest closes the session.
@@ -396,6 +409,7 @@ class GuestSession {
   const ClusterContext& context_;
   ForkTable& table_;
   TaskService& tasks_;
+  const WorkerMount& worker_mount_;
   const GuestProcess& guest_;
   GuestConnection& connection_;
   const guest_protocol::Request& request_;
@@ -406,7 +420,8 @@ class GuestSession {
 }  // namespace
 
 void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService& tasks,
-                    const PeerIdentity& peer, GuestConnection& connection) {
+                    const WorkerMount& worker_mount, const PeerIdentity& peer,
+                    GuestConnection& connection) {
   const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
   if (!guest.ok()) {
     const bool may_retry = absl::IsResourceExhausted(guest.status());
@@ -414,7 +429,7 @@ void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService
   }
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
   if (request.ok()) {
-    GuestSession(context, table, tasks, *guest, connection, *request).ServeCall();
+    GuestSession(context, table, tasks, worker_mount, *guest, connection, *request).ServeCall();
   } else if (!absl::IsDeadlineExceeded(request.status())) {
     // Without a reply, a guest that was stopped past the timeout connects again.
     connection.SendError(request.status());

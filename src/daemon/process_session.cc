@@ -29,11 +29,6 @@ absl::StatusOr<std::shared_ptr<TaskProcess>> StartProcess(const GuestCall& call,
   return attempt.StartTaskProcess(output.Get(), channel.Get());
 }
 
-absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
-  FF_RETURN_IF_ERROR(connection.SendReply());
-  return absl::ErrnoToStatus(-SendAll(connection.GetFd(), "", 1, fd), "cannot send a descriptor");
-}
-
 // O_EXCL keeps the file from ever getting a name.
 absl::StatusOr<UniqueFd> CreateScratchFile(const proto::Credentials& credentials) {
   const ScopedFileCredentials guest_credentials(credentials);
@@ -51,6 +46,11 @@ absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
 }
 
 }  // namespace
+
+absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
+  FF_RETURN_IF_ERROR(connection.SendReply());
+  return absl::ErrnoToStatus(-SendAll(connection.GetFd(), "", 1, fd), "cannot send a descriptor");
+}
 
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
   const CallCpuCharge cpu_charge(attempt.GetCgroup());

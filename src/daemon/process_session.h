@@ -7,6 +7,9 @@
 
 namespace flockfork {
 
+// Sends an empty reply, and then one byte that carries `fd`.
+absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd);
+
 // Operation::kStartProcess, from the clone of `attempt`.
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt);
 

@@ -37,6 +37,5 @@ flockfork_install_target(flockfork-encode)
 
 flockfork_add_test(genomics SOURCES ${test_sources} LIBRARIES ff_genomics ZLIB::ZLIB)
 if(TARGET genomics_test)
-  target_compile_definitions(genomics_test PRIVATE ENCODER_PATH="$<TARGET_FILE:flockfork-encode>")
   add_dependencies(genomics_test flockfork-encode)
 endif()

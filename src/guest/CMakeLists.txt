@@ -3,16 +3,16 @@ include(CMakePackageConfigHelpers)
 # Both libraries are loaded into other people's programs, so they depend on libc alone.
 set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 
-# `flockfork map` links these too, for its task queue.
+# `flockfork map` and its worker link these too.
 set(call_sources
   cluster_calls.cc cluster_handle.cc consumer_task_calls.cc daemon_connection.cc exit_report.cc
-  last_error.cc task_sessions.cc)
+  clone_task_calls.cc last_error.cc process_calls.cc task_sessions.cc)
 flockfork_add_library(guest_calls SOURCES ${call_sources} LIBRARIES ff_base)
 
 add_library(flockfork SHARED ${call_sources}
-  capture_child.cc clone_task_calls.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
+  capture_child.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
   capability_change.cc epoll_restart.cc futex_retry.cc handler_calls.cc
-  hints.cc image_advice.cc own_mappings.cc process_calls.cc split_remap.cc)
+  hints.cc image_advice.cc own_mappings.cc split_remap.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)

@@ -87,6 +87,14 @@ int DaemonConnection::Receive(void* buffer, size_t size, UniqueFd* attached_fd) 
   return error == 0 ? 0 : MarkBroken(error);
 }
 
+int DaemonConnection::ReceiveDescriptor(const char* function_name) {
+  char byte = 0;
+  UniqueFd fd;
+  if (const int error = Receive(&byte, sizeof byte, &fd); error != 0) return error;
+  return fd.IsValid() ? fd.Release()
+                      : SetLastError(-EMFILE, "%s: cannot receive a descriptor", function_name);
+}
+
 int DaemonConnection::ReceiveResumably(void* buffer, size_t size, size_t& received_bytes,
                                        Deadline deadline) {
   const int error = TransferBytes(socket_.Get(), POLLIN, size, received_bytes, deadline, [&] {

@@ -50,6 +50,8 @@ class DaemonConnection {
   // The two parts of ReceiveReply, for a payload of unknown size.
   int ReceiveReplyHeader(Deadline deadline, UniqueFd* attached_fd = nullptr);
   int Receive(void* buffer, size_t size, UniqueFd* attached_fd = nullptr);
+  // Returns the descriptor that follows a reply.
+  int ReceiveDescriptor(const char* function_name);
 
   // Receive that continues at `received_bytes`, and resets it on success. Times out as Send does,
   // and then leaves the connection intact.

@@ -117,15 +117,6 @@ struct EncodedRules {
   char bytes[guest_protocol::kMaxFileRuleBytes];
 };
 
-// Returns the descriptor that follows a reply.
-int ReceiveDescriptor(const char* caller, DaemonConnection& connection) {
-  char byte = 0;
-  UniqueFd fd;
-  if (const int error = connection.Receive(&byte, sizeof byte, &fd); error != 0) return error;
-  return fd.IsValid() ? fd.Release()
-                      : SetLastError(-EMFILE, "%s: cannot receive a descriptor", caller);
-}
-
 // Returns the delegate's socket, or 0 without one.
 int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules* rules,
                    file_delegation::Mode mode) {
@@ -155,19 +146,10 @@ int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules*
   if (error == 0) error = connection.Send(encoded->bytes, encoded->size_bytes);
   if (error == 0) error = connection.ReceiveReply(Deadline());
   if (error != 0 || mode == file_delegation::Mode::kNone) return error;
-  return ReceiveDescriptor(caller, connection);
+  return connection.ReceiveDescriptor(caller);
 }
 
 }  // namespace
-
-extern "C" int ff_open_scratch_file(const ff_cluster* cluster) {
-  int error = CheckHandle(__func__, cluster, Role::kClone);
-  if (error != 0) return error;
-  DaemonConnection connection(cluster->grant.socket_path);
-  error = connection.Open(MakeRequest(cluster->grant, guest_protocol::Operation::kOpenScratchFile));
-  if (error == 0) error = connection.ReceiveReply(Deadline());
-  return error != 0 ? error : ReceiveDescriptor(__func__, connection);
-}
 
 extern "C" int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
   return StartFileGuard(__func__, cluster, rules, file_delegation::Mode::kNone);

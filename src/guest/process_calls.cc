@@ -1,4 +1,4 @@
-// Further processes of a clone.
+// Task processes and scratch files of a clone.
 #include <cerrno>
 
 #include "guest/cluster_handle.h"
@@ -38,6 +38,15 @@ extern "C" int ff_wait_process(int process_fd, ff_process_usage* usage, int time
 
 extern "C" int ff_get_process_channel(const ff_cluster* cluster) {
   return cluster != nullptr && IsOwnedByThisProcess(*cluster) ? cluster->grant.channel_fd : -1;
+}
+
+extern "C" int ff_open_scratch_file(const ff_cluster* cluster) {
+  int error = CheckHandle(__func__, cluster, Role::kClone);
+  if (error != 0) return error;
+  DaemonConnection connection(cluster->grant.socket_path);
+  error = connection.Open(MakeRequest(cluster->grant, guest_protocol::Operation::kOpenScratchFile));
+  if (error == 0) error = connection.ReceiveReply(Deadline());
+  return error != 0 ? error : connection.ReceiveDescriptor(__func__);
 }
 
 }  // namespace flockfork::guest

@@ -1,14 +1,5 @@
-pkg_check_modules(isal REQUIRED libisal)
-
-# The code that the command and the shim share.
-set(common_sources collection/task_file_system.cc executable_file.cc)
-flockfork_add_library(map_common SOURCES ${common_sources} LIBRARIES ff_alignments)
-add_subdirectory(worker)
-
-flockfork_list_sources(command_sources test_sources EXCLUDE ${common_sources} shim tracer worker)
-list(FILTER test_sources EXCLUDE REGEX "^worker/")
-flockfork_add_library(map
-  SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls ff_map_common)
+flockfork_list_sources(command_sources test_sources EXCLUDE shim tracer)
+flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls)
 
 # Empty files whose paths replace {1} and {2} for an input that has no path of its own.
 foreach(suffix 1.fastq 2.fastq 1.fasta 2.fasta)
@@ -18,10 +9,10 @@ foreach(suffix 1.fastq 2.fastq 1.fasta 2.fasta)
 endforeach()
 
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
-add_library(flockfork_map MODULE ${shim_sources})
+add_library(flockfork_map MODULE ${shim_sources} executable_file.cc)
 # A process has one library for each soname, so a shared library of the shim would replace the
 # program's. The archives precede the shared libraries, which --as-needed then omits.
-foreach(name map_worker map_common alignments map_protocol reads memory system base)
+foreach(name shim_protocol system base)
   target_link_libraries(flockfork_map PRIVATE $<TARGET_FILE:ff_${name}>)
 endforeach()
 foreach(name absl_statusor absl_status absl_strerror absl_cord absl_cordz_info absl_cord_internal
@@ -29,19 +20,15 @@ foreach(name absl_statusor absl_status absl_strerror absl_cord absl_cordz_info a
     absl_graphcycles_internal absl_stacktrace absl_symbolize absl_debugging_internal
     absl_demangle_internal absl_malloc_internal absl_time absl_time_zone absl_strings
     absl_strings_internal absl_int128 absl_throw_delegate absl_base absl_spinlock_wait
-    absl_raw_logging_internal zstd)
+    absl_raw_logging_internal)
   target_link_libraries(flockfork_map PRIVATE -l:lib${name}.a)
 endforeach()
-target_link_libraries(flockfork_map PRIVATE ff_map_worker)
+target_link_libraries(flockfork_map PRIVATE ff_shim_protocol ff_system flockfork)
 target_link_options(flockfork_map PRIVATE -static-libstdc++ -static-libgcc
   LINKER:--exclude-libs=ALL,--gc-sections,--wrap=stderr,--wrap=syscall)
 set(private_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork)
-find_program(PATCHELF_PROGRAM patchelf REQUIRED)
-add_custom_command(TARGET flockfork_map POST_BUILD
-  COMMAND ${PATCHELF_PROGRAM} --set-soname libflockfork_isal.so
-          --output ${private_directory}/libflockfork_isal.so ${isal_LINK_LIBRARIES})
 install(DIRECTORY ${private_directory} DESTINATION lib FILES_MATCHING PATTERN "*.so*")
-foreach(package libabsl-dev libisal2 libstdc++6 libzstd1)
+foreach(package libabsl-dev libstdc++6)
   install(FILES /usr/share/doc/${package}/copyright
     DESTINATION lib/flockfork RENAME ${package}.copyright OPTIONAL)
 endforeach()
@@ -52,9 +39,9 @@ flockfork_install_target(flockfork_map)
 
 # The shim executes it, also in a container whose image has only glibc, so it comes with copies of its
 # other libraries. Unlike DT_RUNPATH, DT_RPATH also applies to their dependencies.
-add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc
+add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc executable_file.cc
   shim/descriptors.cc shim/loaded_file_log.cc shim/private_heap.cc)
-target_link_libraries(flockfork-trace PRIVATE ff_map_common)
+target_link_libraries(flockfork-trace PRIVATE ff_shim_protocol ff_system)
 target_link_options(flockfork-trace PRIVATE LINKER:--disable-new-dtags LINKER:--as-needed)
 set_target_properties(flockfork-trace PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${private_directory} BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")

@@ -1,8 +1,12 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
 
-# The protocols outside map/ have only headers.
-flockfork_list_sources(sources test_sources)
+# The shim links this library, which therefore needs no shared library but Abseil.
+set(shim_sources map/control_protocol.cc map/shim_config.cc)
+flockfork_add_library(shim_protocol
+  SOURCES ${shim_sources} LIBRARIES ff_base nlohmann_json::nlohmann_json)
+
+flockfork_list_sources(sources test_sources EXCLUDE ${shim_sources})
 flockfork_add_library(map_protocol
-  SOURCES ${sources} LIBRARIES ff_base nlohmann_json::nlohmann_json PkgConfig::isal PkgConfig::zstd)
+  SOURCES ${sources} LIBRARIES ff_shim_protocol PkgConfig::isal PkgConfig::zstd)
 flockfork_add_test(map_protocol SOURCES ${test_sources} LIBRARIES ff_map_protocol)

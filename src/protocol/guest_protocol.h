@@ -101,6 +101,11 @@ enum class Operation : uint32_t {
   // From the clone's own process. Gives it zeros for the pages of shared memory that it has not
   // fetched. offset is the address and capacity is the size, both page-aligned.
   kZeroUnfetchedPages = 32,
+  // Clone only. Replies like kOpenScratchFile, with the directory of
+  // protocol/map/worker_directory.h.
+  kOpenWorkerDirectory = 40,
+  // Clone only, which has lost its handle in execve(2). Reply payload: its ForkGrant.
+  kGetCloneGrant = 41,
 };
 
 // The call is one of several that form a longer wait.

@@ -76,8 +76,7 @@ bool IsBamFile(const std::string& path) {
          LaneDecoder(**lane).ReadText().value_or("").starts_with("BAM\1");
 }
 
-absl::Status ConvertBamLanes(const std::string& encoder_path,
-                             std::vector<LaneFiles>& lanes_by_input) {
+absl::Status ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
   for (size_t input_index = 0; input_index < lanes_by_input.size(); ++input_index) {
     for (size_t lane_index = 0; lane_index < lanes_by_input[input_index].size(); ++lane_index) {
       std::unique_ptr<LaneFile>& lane = lanes_by_input[input_index][lane_index];
@@ -86,7 +85,7 @@ absl::Status ConvertBamLanes(const std::string& encoder_path,
       if (!file.IsValid()) return MakeErrnoError("cannot open input %s", lane->GetPath());
       FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
       const EncodingRequest request{
-          .encoder_path = encoder_path,
+
           .fastq_mates = SelectMates(lanes_by_input, input_index, lane_index)};
       lane = std::make_unique<BamLane>(std::move(lane), std::move(file), std::move(pipe), request);
     }

@@ -10,7 +10,6 @@ bool IsBamFile(const std::string& path);
 
 // Replaces each lane that is a regular BAM file with a stream of its reads in FASTQ. A file that is
 // the same lane of both inputs gives its first mates to one and its second mates to the other.
-absl::Status ConvertBamLanes(const std::string& encoder_path,
-                             std::vector<LaneFiles>& lanes_by_input);
+absl::Status ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input);
 
 }  // namespace flockfork

@@ -12,12 +12,26 @@
 #include <csignal>
 
 #include "base/file_io.h"
+#include "base/installation.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
-#include "genomics/alignments/encoder_files.h"
 #include "genomics/alignments/encoding_request.h"
+#include "protocol/map/worker_directory.h"
 
 namespace flockfork {
+namespace {
+
+std::vector<std::string>& GetEncoderCommand() {
+  static auto* const command =
+      new std::vector<std::string>{GetProgramDirectory() / worker_directory::kEncoderName};
+  return *command;
+}
+
+}  // namespace
+
+void SetEncoderCommand(std::vector<std::string> command) {
+  GetEncoderCommand() = std::move(command);
+}
 
 EncoderProcess::~EncoderProcess() {
   if (pid_ != 0) kill(pid_, SIGKILL);
@@ -26,8 +40,7 @@ EncoderProcess::~EncoderProcess() {
 
 absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd,
                                           int run_file_fd) {
-  FF_ASSIGN_OR_RETURN(EncodingRequest fields, ParseEncodingRequest(request));
-  FF_ASSIGN_OR_RETURN(std::vector<std::string> command, GetEncoderCommand(fields.encoder_path));
+  std::vector<std::string> command = GetEncoderCommand();
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
   extracted_files_.Reset(memfd_create("extracted-files", MFD_CLOEXEC));
@@ -36,7 +49,7 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
     return MakeErrnoError("memfd_create failed");
   FF_RETURN_IF_ERROR(WriteFully(request_file.Get(), std::as_bytes(std::span(request))));
 
-  // The worker inherits the program's disposition, and SIG_IGN would discard the exit status.
+  // An inherited SIG_IGN would discard the exit status.
   signal(SIGCHLD, SIG_DFL);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -56,12 +69,7 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   const int error_number =
       posix_spawn(&pid_, arguments[0], &actions, nullptr, arguments.data(), environment.data());
   posix_spawn_file_actions_destroy(&actions);
-  if (error_number != ENOENT) {
-    return absl::ErrnoToStatus(error_number, "cannot start " + fields.encoder_path);
-  }
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "a clone's host lacks %s; install Flockfork under the same prefix on every host",
-      fields.encoder_path));
+  return absl::ErrnoToStatus(error_number, "cannot start " + command.back());
 }
 
 bool EncoderProcess::IsInputOpen() const {

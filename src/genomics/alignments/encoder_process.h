@@ -10,6 +10,9 @@
 
 namespace flockfork {
 
+// Replaces the flockfork-encode of the running program's installation. Not thread-safe.
+void SetEncoderCommand(std::vector<std::string> command);
+
 // One run of flockfork-encode. The destructor kills it.
 class EncoderProcess {
  public:

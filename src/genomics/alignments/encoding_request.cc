@@ -6,9 +6,9 @@ namespace flockfork {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadExtraction::File, path, flag_mask, flags, is_compressed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadExtraction, files, omits_unaligned_records)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, encoder_path, format, sort_step,
-                                   excluded_file_ids, fastq_mates, read_group_lines,
-                                   header_line_count, is_first_task, read_group_id, read_extraction)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingRequest, format, sort_step, excluded_file_ids,
+                                   fastq_mates, read_group_lines, header_line_count, is_first_task,
+                                   read_group_id, read_extraction)
 
 namespace {
 

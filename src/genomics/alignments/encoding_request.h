@@ -33,7 +33,6 @@ struct EncodingRequest {
   // Returns whether the text is parsed as SAM.
   bool IsSam() const { return format == OutputFormat::kBam || !read_group_lines.empty(); }
 
-  std::string encoder_path;
   OutputFormat format = OutputFormat::kText;
   SortStep sort_step = SortStep::kNone;
   std::set<uint64_t> excluded_file_ids;  // The run files of the workers that must leave the sort.

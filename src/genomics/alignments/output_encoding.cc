@@ -36,11 +36,9 @@ OutputFormat SelectOutputFormat(const std::filesystem::path& path) {
   return OutputFormat::kText;
 }
 
-OutputEncoding::OutputEncoding(std::string encoder_path, OutputFormat format,
-                               std::vector<ReadGroup> read_groups,
+OutputEncoding::OutputEncoding(OutputFormat format, std::vector<ReadGroup> read_groups,
                                std::optional<uint64_t> header_line_count)
-    : request_{.encoder_path = std::move(encoder_path), .format = format},
-      read_groups_(std::move(read_groups)) {
+    : request_{.format = format}, read_groups_(std::move(read_groups)) {
   if (header_line_count.has_value()) {
     request_.header_line_count = static_cast<int64_t>(*header_line_count);
   }
@@ -52,8 +50,7 @@ OutputEncoding::OutputEncoding(std::string encoder_path, OutputFormat format,
 
 std::string OutputEncoding::FormatSortRequest(SortStep step) const {
   TaskPayload payload;
-  PrependEncodingRequest({request_.encoder_path, request_.format, step, request_.excluded_file_ids},
-                         payload);
+  PrependEncodingRequest({request_.format, step, request_.excluded_file_ids}, payload);
   return payload.JoinParts();
 }
 

@@ -20,7 +20,7 @@ class OutputEncoding {
   using Writer = std::function<absl::Status(std::string_view)>;
 
   // `read_groups` has no element, one, or one for each lane.
-  OutputEncoding(std::string encoder_path, OutputFormat format, std::vector<ReadGroup> read_groups,
+  OutputEncoding(OutputFormat format, std::vector<ReadGroup> read_groups,
                  std::optional<uint64_t> header_line_count);
 
   // Returns false if the output is the program's own bytes, which OutputMerger joins.

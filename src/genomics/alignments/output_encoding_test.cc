@@ -20,7 +20,7 @@ absl::StatusOr<std::string> EncodeOutputs(OutputFormat format,
                                           const std::string& parent_output,
                                           const std::vector<std::string>& outputs_by_lane) {
   FF_ASSIGN_OR_RETURN(auto groups, ParseReadGroups(read_group_values, outputs_by_lane.size()));
-  OutputEncoding encoding(ENCODER_PATH, format, std::move(groups), std::nullopt);
+  OutputEncoding encoding(format, std::move(groups), std::nullopt);
   encoding.SetParentOutput(parent_output);
   std::string result;
   const auto write = [&result](std::string_view bytes) {

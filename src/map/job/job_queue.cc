@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/spool_file.h"
-#include "map/collection/collection_request.h"
+#include "protocol/map/collection_request.h"
 
 namespace flockfork {
 namespace {

@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "genomics/alignments/bam_lane.h"
-#include "genomics/alignments/encoder_files.h"
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/mergers/merged_files.h"
@@ -120,9 +119,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
   absl::Status StartJob(const ParentFactory& create_parent) {
     BlockStopSignals();
     FF_ASSIGN_OR_RETURN(parent_, create_parent());
-    FF_ASSIGN_OR_RETURN(cutter_,
-                        TaskCutter::Open(options_.input_values,
-                                         std::bind_front(ConvertBamLanes, GetEncoderPath())));
+    FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values, ConvertBamLanes));
     state_.UpdateValue(
         [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
     StartThread(&MapJob::WatchSignals);
@@ -424,8 +421,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
     return absl::InvalidArgumentError(
         absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
   }
-  OutputEncoding encoding(GetEncoderPath(), format, std::move(read_groups),
-                          options.header_line_count);
+  OutputEncoding encoding(format, std::move(read_groups), options.header_line_count);
   const auto collection = std::make_shared<CollectionDirectory>();  // It can contain the output.
   if (options.collection_path.has_value()) {
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));

@@ -8,7 +8,6 @@
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
-#include "genomics/alignments/encoder_files.h"
 #include "map/executable_file.h"
 #include "map/parent/opened_file_check.h"
 #include "map/parent/program_inspection.h"
@@ -179,8 +178,6 @@ absl::Status SuspendedProgram::ServeConnection(UniqueFd& connection) {
       break;
     case Operation::kAnnounceSegment:
       break;
-    case Operation::kGetEncoderFiles:
-      return SendEncoderFiles(connection.Get());
     case Operation::kAnnounceFork:
       FF_RETURN_IF_ERROR(RecordForkPoint(peer.pid, std::move(attached_fd)));
       break;

@@ -12,8 +12,8 @@
 #include "map/shim/inherited_files.h"
 #include "map/shim/launcher_descriptors.h"
 #include "map/shim/merged_file_guard.h"
-#include "map/worker/task_file_log.h"
 #include "protocol/file_delegation.h"
+#include "system/temporary_directories.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,10 @@
 
 #include <dlfcn.h>
 #include <flockfork.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
+
+#include <array>
 
 #include "base/pipe.h"
 #include "base/text_file.h"
@@ -13,19 +16,21 @@ namespace flockfork {
 
 namespace {
 
-// The first byte of the child's report. An error message follows kRefused.
-enum Outcome : char { kHostMounts = 'h', kOwnMounts = 'o', kRefused = 'r' };
-
-// Other errors, such as a timeout, can be gone by the time of the fork.
+// Writes a refusal to `pipe_fd`. Other errors, such as a timeout, can be gone by the time of the
+// fork.
 [[noreturn]] void ReportCheck(int pipe_fd) {
   dup2(pipe_fd, STDOUT_FILENO);
   close(STDIN_FILENO);
   close_range(STDERR_FILENO, ~0U, 0);  // The program may yet close those that cannot be forked.
   const int result = ff_check_fork();
   if (result == -ENOTSUP || result == -EPERM || result == -EACCES) {
-    dprintf(STDOUT_FILENO, "%c%s", kRefused, ff_get_last_error());
-  } else {
-    dprintf(STDOUT_FILENO, "%c", result == 0 ? kHostMounts : kOwnMounts);
+    dprintf(STDOUT_FILENO, "%s", ff_get_last_error());
+  } else if (std::array<char*, 1> no_strings{};
+             prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+             execve("", no_strings.data(), no_strings.data()) == 0 || errno != ENOENT) {
+    dprintf(STDOUT_FILENO,
+            "a seccomp filter denies execve or prctl, with which a clone starts flockfork-worker; "
+            "allow both calls");
   }
   _exit(EXIT_SUCCESS);
 }
@@ -39,7 +44,7 @@ absl::Status CheckIsVisible(const char* path) {
 
 }  // namespace
 
-absl::StatusOr<bool> CheckSandbox() {
+absl::Status CheckSandbox() {
   FF_RETURN_IF_ERROR(CheckIsVisible(std::getenv(guest_protocol::kSocketPathVariable)));
   if (getpid() == 1) {
     return absl::FailedPreconditionError(
@@ -52,7 +57,7 @@ absl::StatusOr<bool> CheckSandbox() {
   if (pid == 0) ReportCheck(pipe.write_end.Get());
   pipe.write_end.Reset();
   const std::string report =
-      ReadToEnd(pipe.read_end.Get(), "a pipe", 1 + guest_protocol::kMaxErrorTextBytes).value_or("");
+      ReadToEnd(pipe.read_end.Get(), "a pipe", guest_protocol::kMaxErrorTextBytes).value_or("");
   int wait_status = 0;
   TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
   if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGSYS) {
@@ -60,10 +65,8 @@ absl::StatusOr<bool> CheckSandbox() {
         "cannot fork: a seccomp filter kills the program at a system call of ff_fork; make the "
         "filter return an error instead, as SystemCallErrorNumber=EPERM does in a systemd unit");
   }
-  if (report.starts_with(kRefused)) {
-    return absl::FailedPreconditionError("cannot fork: " + report.substr(1));
-  }
-  return !report.starts_with(kHostMounts);
+  return report.empty() ? absl::OkStatus()
+                        : absl::FailedPreconditionError("cannot fork: " + report);
 }
 
 absl::Status CheckShimIsInherited() {

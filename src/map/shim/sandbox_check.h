@@ -5,9 +5,8 @@
 
 namespace flockfork {
 
-// Has the daemon capture a child of the calling process. Returns whether a clone may have other
-// mounts than its host.
-absl::StatusOr<bool> CheckSandbox();
+// Has the daemon capture a child of the calling process.
+absl::Status CheckSandbox();
 
 // Fails unless a program that the calling process executes now would load the shim.
 absl::Status CheckShimIsInherited();

@@ -13,7 +13,6 @@
 
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
-#include "genomics/alignments/encoder_files.h"
 #include "map/executable_file.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
@@ -29,12 +28,12 @@
 #include "map/shim/private_heap.h"
 #include "map/shim/process_restart.h"
 #include "map/shim/python_caller.h"
-#include "map/shim/runtime_libraries.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/substitute_guard.h"
 #include "map/shim/suspended_parent.h"
-#include "map/worker/worker.h"
+#include "map/shim/unwinder.h"
+#include "map/shim/worker_execution.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/substitute_errors.h"
 #include "system/init_process.h"
@@ -86,9 +85,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   if (policy_.is_split_safe && was_stdout_redirected_at_start_) {
     ReportFailureAndExit(MakeRedirectionError(policy_));
   }
-  const absl::StatusOr<bool> may_have_own_mounts = CheckSandbox();
-  if (!may_have_own_mounts.ok()) ReportFailureAndExit(may_have_own_mounts.status());
-  may_have_own_mounts_ = *may_have_own_mounts;
+  ExitIfFailed(CheckSandbox());
 }
 
 absl::Status Shim::FetchPolicy(map_protocol::Operation operation) {
@@ -376,14 +373,7 @@ void Shim::RecordForkPointPaths() {
 absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
-  FF_RETURN_IF_ERROR(LoadRuntimeLibraries());
-  if (may_have_own_mounts_) {
-    FF_ASSIGN_OR_RETURN(
-        const UniqueFd connection,
-        map_protocol::SendRequest(config_.socket_path,
-                                  {.operation = map_protocol::Operation::kGetEncoderFiles}));
-    FF_RETURN_IF_ERROR(MapEncoderFiles(connection.Get()));
-  }
+  LoadUnwinder();
   is_forking_ = true;
   RecordForkPointPaths();
   FF_RETURN_IF_ERROR(DetachPlaceholders());
@@ -400,7 +390,7 @@ absl::Status Shim::ForkProgram() {
             .status());
   }
   FF_ASSIGN_OR_RETURN(ff_cluster* const cluster, ForkOnRequest(config_, policy_));
-  if (ff_get_process_channel(cluster) < 0) RunWorker(cluster);
+  if (ff_get_process_channel(cluster) < 0) map_protocol::PrintErrorAndExit(ExecuteWorker(*cluster));
   return PrepareTaskProcess(cluster);
 }
 

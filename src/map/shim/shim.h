@@ -91,7 +91,6 @@ class Shim {
   const ShimConfig config_;
   bool has_input_argument_ = false;
   bool was_stdout_redirected_at_start_ = false;
-  bool may_have_own_mounts_ = true;
   // These are set at the fork point, and read only in tasks, whose host can lack the paths.
   std::string working_directory_;
   std::map<std::string, uint32_t, std::less<>> input_indexes_by_link_;

@@ -9,8 +9,8 @@
 #include "map/shim/executed_program.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/private_heap.h"
-#include "map/worker/task_file_log.h"
 #include "protocol/map/substitute_errors.h"
+#include "system/temporary_directories.h"
 
 namespace flockfork {
 namespace {

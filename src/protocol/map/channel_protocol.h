@@ -1,10 +1,13 @@
-// The requests of a task's process to its worker, on a Unix stream socket. Both are restored from
-// one image, so the format has no version.
+// The requests of a task's process to its worker, on a Unix stream socket. The shim can link no
+// protobuf library, since the program may have another version.
 #pragma once
 
 #include <cstdint>
 
 namespace flockfork::channel_protocol {
+
+// The shim comes from the parent's host, and the worker from the clone's.
+inline constexpr uint32_t kVersion = 1;
 
 // The worker's first byte on the channel. kMerge keeps only the files that have a merger.
 enum class FileMode : uint8_t { kForbid, kMerge, kCollect };

@@ -30,8 +30,6 @@ enum class Operation : uint32_t {
   kAnnounceSegment = 7,
   // The program is at its fork point. Carries a descriptor that the command keeps open.
   kAnnounceFork = 2,
-  // Instead of a reply, the command calls SendEncoderFiles.
-  kGetEncoderFiles = 20,
   // text is an error that ends the command.
   kReportFailure = 3,
   // Reply: the parent's next Order. After a fork, text is its ID or, with has_failed, its error. If

@@ -1,4 +1,4 @@
-#include "map/worker/slot_policy.h"
+#include "worker/slot_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,6 @@
 
 namespace flockfork {
 
-// Returns the directories in which a task can create temporary files.
-std::vector<std::string> ListTemporaryDirectories();
-
 // Returns the time of the first call, by ReadFileClockNanoseconds.
 int64_t GetWorkerStartNanoseconds();
 

@@ -1,4 +1,4 @@
-#include "map/worker/task_runner.h"
+#include "worker/task_runner.h"
 
 #include <absl/strings/ascii.h>
 #include <poll.h>
@@ -15,15 +15,15 @@
 #include "genomics/alignments/encoding_request.h"
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
-#include "map/collection/collection_request.h"
-#include "map/collection/task_file_system.h"
-#include "map/worker/input_pipe.h"
-#include "map/worker/sort/range_task.h"
-#include "map/worker/sort/run_exchange.h"
-#include "map/worker/task_file_log.h"
 #include "protocol/map/channel_protocol.h"
+#include "protocol/map/collection_request.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
+#include "worker/input_pipe.h"
+#include "worker/sort/range_task.h"
+#include "worker/sort/run_exchange.h"
+#include "worker/task_file_log.h"
+#include "worker/task_file_system.h"
 
 namespace flockfork {
 namespace {

@@ -1,4 +1,4 @@
-#include "map/worker/task_file_log.h"
+#include "worker/task_file_log.h"
 
 #include <sys/mman.h>
 

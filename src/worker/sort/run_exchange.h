@@ -1,14 +1,15 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <map>
 #include <memory>
 #include <set>
 
 #include "flockfork.h"
-#include "map/shim/guest_mutex.h"
-#include "map/worker/sort/range_fetch.h"
-#include "map/worker/sort/run_file.h"
-#include "map/worker/sort/send_scheduler.h"
+#include "worker/sort/range_fetch.h"
+#include "worker/sort/run_file.h"
+#include "worker/sort/send_scheduler.h"
 
 namespace flockfork {
 
@@ -45,7 +46,7 @@ class RunExchange {
   ff_cluster* const cluster_;
   const RunFile run_file_;
   SendScheduler send_scheduler_;
-  GuestMutex mutex_;
+  absl::Mutex mutex_;
   std::map<uint64_t, std::shared_ptr<RangeFetch>> fetches_ ABSL_GUARDED_BY(mutex_);
   std::map<uint64_t, std::set<uint64_t>> lost_file_ids_by_round_ ABSL_GUARDED_BY(mutex_);
 };

@@ -1,18 +1,17 @@
-#include "map/worker/sort/send_scheduler.h"
+#include "worker/sort/send_scheduler.h"
 
+#include <thread>
 #include <utility>
-
-#include "map/shim/shim_thread.h"
 
 namespace flockfork {
 
 void SendScheduler::AddTransfer(uint32_t clone_id, bool is_urgent, Transfer transfer) {
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   entries_.insert(is_urgent ? entries_.begin() : entries_.end(), {clone_id, std::move(transfer)});
   if (thread_count_ < kMaxThreadCount) {
     StartSender();
   } else if (!std::exchange(has_watcher_, true)) {
-    StartShimThread([this] { WatchSenders(); });
+    std::thread([this] { WatchSenders(); }).detach();
   }
 }
 
@@ -24,11 +23,11 @@ std::list<SendScheduler::Entry>::iterator SendScheduler::FindRunnableEntry() {
 
 void SendScheduler::StartSender() {
   ++thread_count_;
-  StartShimThread([this] { RunTransfers(); });
+  std::thread([this] { RunTransfers(); }).detach();
 }
 
 void SendScheduler::RunTransfers() {
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   for (auto next = FindRunnableEntry(); next != entries_.end(); next = FindRunnableEntry()) {
     Entry entry = std::move(*next);
     entries_.erase(next);
@@ -44,7 +43,7 @@ void SendScheduler::RunTransfers() {
 }
 
 void SendScheduler::WatchSenders() {
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   while (!entries_.empty()) {
     const uint64_t previous_send_count = send_count_;
     mutex_.Unlock();

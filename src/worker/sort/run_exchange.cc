@@ -1,13 +1,13 @@
-#include "map/worker/sort/run_exchange.h"
+#include "worker/sort/run_exchange.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include <optional>
+#include <thread>
 
 #include "base/random.h"
 #include "base/spool_file.h"
 #include "base/time.h"
-#include "map/shim/shim_thread.h"
 
 namespace flockfork {
 namespace {
@@ -36,7 +36,7 @@ absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
     SetDiskFileSource([cluster] { return ff_open_scratch_file(cluster); });
     FF_ASSIGN_OR_RETURN(RunFile run_file, RunFile::Create(min_free_bytes));
     auto* const exchange = new RunExchange(cluster, std::move(run_file));
-    StartShimThread([exchange] { exchange->ReceiveMessages(); });
+    std::thread([exchange] { exchange->ReceiveMessages(); }).detach();
     return exchange;
   }();
   return instance;
@@ -45,12 +45,12 @@ absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
 absl::StatusOr<FetchedRange> RunExchange::FetchRange(const RangeRequest& request,
                                                      uint64_t task_id) {
   {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     const std::set<uint64_t>& file_ids = lost_file_ids_by_round_[request.round_index];
     if (!file_ids.empty()) return FetchedRange{.lost_file_ids = {file_ids.begin(), file_ids.end()}};
   }
   FF_ASSIGN_OR_RETURN(FetchedRange range, FetchSlices(request, task_id));
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   lost_file_ids_by_round_[request.round_index].insert(range.lost_file_ids.begin(),
                                                       range.lost_file_ids.end());
   return range;
@@ -72,9 +72,9 @@ absl::StatusOr<FetchedRange> RunExchange::FetchSlices(const RangeRequest& reques
     const MessageHeader header{.fetch_id = fetch_id, .file_id = entry.first};
     const std::vector<RunSlice>& slices = entry.second;
     if (header.file_id == GetRunFileId()) {
-      StartShimThread([=, this] {
+      std::thread([=, this] {
         if (!CopyOwnSlices(*fetch, slices).ok()) fetch->FailTransfer(header.file_id);
-      });
+      }).detach();
       continue;
     }
     send_scheduler_.AddTransfer(slices[0].clone_id, /*is_urgent=*/true, [this, header, slices] {
@@ -159,13 +159,13 @@ absl::Status RunExchange::SendMessage(uint32_t clone_id, const MessageHeader& he
 }
 
 std::shared_ptr<RangeFetch> RunExchange::FindFetch(uint64_t fetch_id) {
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   const auto entry = fetches_.find(fetch_id);
   return entry == fetches_.end() ? nullptr : entry->second;
 }
 
 void RunExchange::SetFetch(uint64_t fetch_id, std::shared_ptr<RangeFetch> fetch) {
-  const GuestMutexLock lock(&mutex_);
+  const absl::MutexLock lock(&mutex_);
   fetches_.erase(fetch_id);
   if (fetch != nullptr) fetches_.emplace(fetch_id, std::move(fetch));
 }

@@ -1,22 +1,22 @@
-#include "map/worker/worker.h"
+#include "worker/worker.h"
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/synchronization/mutex.h>
+
+#include <thread>
 
 #include "base/descriptor_limit.h"
 #include "base/machine.h"
 #include "base/text_file.h"
 #include "base/time.h"
-#include "map/shim/guest_mutex.h"
-#include "map/shim/shim_thread.h"
-#include "map/worker/program_threads.h"
-#include "map/worker/slot_policy.h"
-#include "map/worker/task_file_log.h"
-#include "map/worker/task_runner.h"
 #include "protocol/map/control_protocol.h"
 #include "system/available_memory.h"
 #include "system/cpu_share.h"
 #include "system/procfs.h"
+#include "worker/slot_policy.h"
+#include "worker/task_file_log.h"
+#include "worker/task_runner.h"
 
 namespace flockfork {
 namespace {
@@ -65,13 +65,13 @@ class Worker {
  private:
   void StartSlots(double idle_core_count) {
     const uint64_t available_bytes = ReadAvailableMemoryBytes();
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     load_.idle_core_count = idle_core_count;
     load_.available_bytes = available_bytes;
     load_.has_waiting_slot = running_count_ < load_.slot_count;
     for (uint32_t new_count = CountNewSlots(load_); new_count > 0; --new_count) {
       ++load_.slot_count;
-      StartShimThread([this] { RunSlot(); });
+      std::thread([this] { RunSlot(); }).detach();
     }
   }
 
@@ -90,14 +90,14 @@ class Worker {
     // Not exit(3): the program's buffers and exit handlers belong to the tasks' processes.
     if (result == 0) _exit(EXIT_SUCCESS);
     if (result < 0) map_protocol::PrintErrorAndExit(absl::UnknownError(ff_get_last_error()));
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     ++running_count_;
     return task;
   }
 
   // Returns whether the calling slot continues.
   bool FinishTask() {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     --running_count_;
     load_.has_finished_task = true;
     if (ShouldKeepSlot(load_)) return true;
@@ -106,12 +106,12 @@ class Worker {
   }
 
   void RecordMemory(uint64_t process_bytes) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     load_.peak_process_bytes = std::max(load_.peak_process_bytes, process_bytes);
   }
 
   ff_cluster* const cluster_;
-  GuestMutex mutex_;
+  absl::Mutex mutex_;
   // The tasks' processes are restored with the program's own descriptor limit.
   HostLoad load_ ABSL_GUARDED_BY(mutex_){.core_count = GetUsableCoreCount(),
                                          .descriptor_limit = RaiseDescriptorLimit()};
@@ -122,7 +122,6 @@ class Worker {
 
 void RunWorker(ff_cluster* cluster) {
   GetWorkerStartNanoseconds();
-  SuspendProgram();
   Worker(cluster).MonitorLoad();
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <functional>
 #include <list>
 #include <set>
 
 #include "base/time.h"
-#include "map/shim/guest_mutex.h"
 
 namespace flockfork {
 
@@ -37,7 +38,7 @@ class SendScheduler {
   void WatchSenders();
 
   const Duration stall_timeout_;
-  GuestMutex mutex_;
+  absl::Mutex mutex_;
   std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> busy_clone_ids_ ABSL_GUARDED_BY(mutex_);
   size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;

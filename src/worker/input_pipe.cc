@@ -1,4 +1,4 @@
-#include "map/worker/input_pipe.h"
+#include "worker/input_pipe.h"
 
 #include <sys/ioctl.h>
 

@@ -1,4 +1,4 @@
-#include "map/worker/sort/range_fetch.h"
+#include "worker/sort/range_fetch.h"
 
 #include "base/test_support.h"
 

@@ -1,9 +1,9 @@
-#include "map/worker/sort/range_task.h"
+#include "worker/sort/range_task.h"
 
 #include "base/spool_file.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
-#include "map/worker/sort/run_exchange.h"
+#include "worker/sort/run_exchange.h"
 
 namespace flockfork {
 namespace {

@@ -1,4 +1,4 @@
-#include "map/worker/sort/run_file.h"
+#include "worker/sort/run_file.h"
 
 #include "base/random.h"
 #include "base/spool_file.h"

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <map>
 #include <optional>
 #include <vector>
@@ -8,7 +10,6 @@
 #include "base/spool_file.h"
 #include "base/time.h"
 #include "genomics/alignments/sort_format.h"
-#include "map/shim/guest_mutex.h"
 
 namespace flockfork {
 
@@ -23,12 +24,12 @@ class RangeFetch {
   explicit RangeFetch(UniqueFd file) : range_{std::move(file)} {}
 
   void AddTransfer(uint64_t file_id) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     extents_.try_emplace(file_id);
   }
 
   void WriteChunk(uint64_t file_id, uint64_t total_bytes, uint64_t offset, std::string_view chunk) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     const auto transfer = extents_.find(file_id);
     if (transfer == extents_.end()) return;
     Extent& extent = transfer->second;
@@ -49,13 +50,13 @@ class RangeFetch {
   }
 
   void FailTransfer(uint64_t file_id) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     if (extents_.erase(file_id) > 0) range_.lost_file_ids.push_back(file_id);
   }
 
   // Returns the result, unless transfers are still making progress.
   std::optional<absl::StatusOr<FetchedRange>> PollResult(Duration timeout) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     // If many transfers stall at once, the likely cause is this host's link or etcd.
     const size_t factor = std::min(extents_.size(), kMaxTimeoutFactor);
     if (Clock::now() < progress_time_ + timeout * static_cast<int>(factor)) return std::nullopt;
@@ -73,7 +74,7 @@ class RangeFetch {
     uint64_t received_bytes = 0;
   };
 
-  GuestMutex mutex_;
+  absl::Mutex mutex_;
   FetchedRange range_ ABSL_GUARDED_BY(mutex_);
   uint64_t file_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // Of the unfinished transfers, by the ID of their run file.

@@ -1,5 +1,6 @@
-#include "map/worker/task_file_log.h"
+#include "worker/task_file_log.h"
 
+#include <absl/synchronization/mutex.h>
 #include <fnmatch.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -10,9 +11,9 @@
 #include <map>
 #include <set>
 
-#include "map/shim/guest_mutex.h"
 #include "protocol/map/file_checksum.h"
 #include "protocol/map/substitute_errors.h"
+#include "system/temporary_directories.h"
 
 namespace flockfork {
 namespace {
@@ -54,7 +55,7 @@ std::optional<std::string> FindPythonSource(const std::filesystem::path& path) {
 class ChecksumCache {
  public:
   absl::StatusOr<uint64_t> GetChecksum(const std::string& path, const FileVersion& version) {
-    const GuestMutexLock lock(&mutex_);
+    const absl::MutexLock lock(&mutex_);
     auto& [known_version, checksum] = checksums_[path];
     if (known_version != version) {
       FF_ASSIGN_OR_RETURN(checksum, ComputeFileChecksum(path, version));
@@ -64,7 +65,7 @@ class ChecksumCache {
   }
 
  private:
-  GuestMutex mutex_;
+  absl::Mutex mutex_;
   std::map<std::string, std::pair<FileVersion, uint64_t>> checksums_ ABSL_GUARDED_BY(mutex_);
 };
 
@@ -136,17 +137,6 @@ OpenedFile DescribeDirectory(const std::string& path, int64_t worker_start_time_
 int64_t GetWorkerStartNanoseconds() {
   static const int64_t time_ns = ReadFileClockNanoseconds();
   return time_ns;
-}
-
-std::vector<std::string> ListTemporaryDirectories() {
-  std::error_code error;
-  std::vector<std::string> directories;
-  for (const std::filesystem::path& path :
-       {std::filesystem::temp_directory_path(error), {"/tmp"}, {"/var/tmp"}, {"/dev/shm"}}) {
-    const std::filesystem::path canonical_path = std::filesystem::canonical(path, error);
-    if (!error) directories.push_back(canonical_path);
-  }
-  return directories;
 }
 
 absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t start_time_ns,

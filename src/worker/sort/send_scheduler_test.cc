@@ -1,4 +1,4 @@
-#include "map/worker/sort/send_scheduler.h"
+#include "worker/sort/send_scheduler.h"
 
 #include <atomic>
 #include <latch>

@@ -1,4 +1,4 @@
-#include "map/collection/task_file_system.h"
+#include "worker/task_file_system.h"
 
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
