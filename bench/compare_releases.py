@@ -55,7 +55,7 @@ class MapJobs:
             for name in ("cold", "new_parent"):
                 start_time = time.monotonic()
                 with pool.start_command(
-                    *("map", f"--clones={MAP_CLONE_COUNT}", "--stream-input", "--output=-"),
+                    *("map", f"--clones={MAP_CLONE_COUNT}", "--output=-"),
                     *(f"--input={path}" for path in self._read_paths),
                     *("--", *self._command, "{1}", "{2}"),
                 ) as process:

@@ -174,7 +174,7 @@ class JobBenchmark:
         with tempfile.TemporaryDirectory() as directory:
             report_path = Path(directory) / "report.json"
             process = self._pool.start_command(
-                *("map", f"--clones={self._options.clones}", "--stream-input"),
+                *("map", f"--clones={self._options.clones}"),
                 *(f"--input={path}" for path in self._read_paths),
                 *(f"--report={report_path}", *self._options.map_option, *arguments),
             )

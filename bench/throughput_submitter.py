@@ -197,7 +197,7 @@ class Submitter:
         if self._options.concatenate_in is None:
             inputs = [f"--input={','.join(paths)}" for paths in lane_paths_by_mate]
             return [*inputs, f"--parent={PARENT_NAME}"]
-        arguments = ["--stream-input"]
+        arguments = []
         byte_count = sum(os.path.getsize(path) for lane in job.lanes for path in lane.mate_paths)
         if byte_count > shutil.disk_usage(directory).total:
             raise BenchmarkError(f"--concatenate-in is too small for a job of {byte_count} bytes")

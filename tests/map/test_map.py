@@ -51,7 +51,7 @@ def test_tasks_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path,
     processes = []
     for name, is_paired in itertools.product(ALIGNERS, [False, True]):
         job = create_aligner_job(tmp_path / f"{name}-{is_paired}", index_directory, name, is_paired)
-        processes.append((job, job.start_gated_map(pool, *["--stream-input"] * is_paired)))
+        processes.append((job, job.start_gated_map(pool)))
     for job, process in processes:
         job.wait_for_clones_at_gate(process)
     pool.inject_fault("host4", "restart")
@@ -253,13 +253,12 @@ def test_fewer_reads_than_clones(shared_pool, tmp_path, index_directory, name, r
     assert job.read_output_lines() == job.run_standalone()
 
 
-@pytest.mark.parametrize("is_streamed", [False, True])
-def test_input_of_several_blocks_reaches_program_normalized(shared_pool, tmp_path, is_streamed):
+def test_input_of_several_blocks_reaches_program_normalized(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     text = "".join(READS[0]) * 30
     stored_bytes = text.replace("\n", "\r\n").rstrip().encode()
     (tmp_path / "reads1").write_bytes(gzip.compress(stored_bytes, compresslevel=0))
-    job.run_map(shared_pool, *["--stream-input"] * is_streamed)
+    job.run_map(shared_pool)
     assert job.output_path.read_text() == text
     assert all(row["streamed_bytes"] > 0 for row in job.read_report()["slices"])
 
@@ -272,7 +271,7 @@ print(sum(1 for _ in zip(*mates)), flush=True)
 os._exit(0)
 """
     job = MapJob(tmp_path, [sys.executable, "-c", script, "{1}", "{2}"], MATES)
-    job.run_map(shared_pool, "--stream-input", "--allow-split-dependence")
+    job.run_map(shared_pool, "--allow-split-dependence")
     assert job.read_output_lines() == [str(4 * count) for count in job.read_task_record_counts()]
 
 
@@ -666,7 +665,7 @@ def test_signal_ends_job_whose_standard_error_blocks(shared_pool, tmp_path):
 def test_loss_of_submitting_host_fails_job(create_pool, tmp_path, action):
     pool = create_pool(CLONE_COUNT + 1)
     job = MapJob(tmp_path, ["cat", "{}"], READS)
-    process = job.start_gated_map(pool, "--stream-input", "--queue-timeout-seconds=15")
+    process = job.start_gated_map(pool, "--queue-timeout-seconds=15")
     job.wait_for_clones_at_gate(process)
     pool.inject_fault("host0", action)
     exit_status, stderr = finish_process(process)

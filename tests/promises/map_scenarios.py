@@ -71,8 +71,7 @@ def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScen
         record_count = LARGE_RECORD_COUNT
     files = [_draw_lines(generator, record_count) for _ in range(generator.choice([1, 1, 2]))]
     options = [f"--clones={generator.randint(1, max_clone_count)}"]
-    # These options have no effect, and must still be accepted.
-    options += generator.choice([[], ["--stream-input"], ["--stream-input", "--max-streams=2"]])
+    generator.randrange(3)  # Without this draw, each recorded seed would give another history.
     return MapScenario(
         inputs=[[_encode_lines(generator, lines)] for lines in files],
         options=options,
