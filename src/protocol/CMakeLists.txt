@@ -8,5 +8,5 @@ flockfork_add_library(shim_protocol
 
 flockfork_list_sources(sources test_sources EXCLUDE ${shim_sources})
 flockfork_add_library(map_protocol
-  SOURCES ${sources} LIBRARIES ff_shim_protocol PkgConfig::isal PkgConfig::zstd)
+  SOURCES ${sources} LIBRARIES ff_map_task_proto ff_shim_protocol PkgConfig::isal PkgConfig::zstd)
 flockfork_add_test(map_protocol SOURCES ${test_sources} LIBRARIES ff_map_protocol)

@@ -16,7 +16,6 @@
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
 #include "protocol/map/channel_protocol.h"
-#include "protocol/map/collection_request.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
 #include "worker/input_pipe.h"
@@ -41,9 +40,9 @@ std::string AbbreviateLog(std::string log, size_t tail_bytes) {
   return log;
 }
 
-SortStep GetSortStep(std::string_view encoding_request) {
-  if (encoding_request.empty()) return SortStep::kNone;
-  return ParseEncodingRequest(encoding_request).value_or(EncodingRequest()).sort_step;
+FileMode GetFileMode(const proto::TaskInput& input) {
+  if (input.file_mode() == proto::TaskInput::COLLECT) return FileMode::kCollect;
+  return input.file_mode() == proto::TaskInput::MERGE ? FileMode::kMerge : FileMode::kForbid;
 }
 
 // One run of a task. FailedPrecondition is an error that another run cannot cure, Unavailable is
@@ -55,12 +54,12 @@ class TaskExecution {
                 const std::function<void(uint64_t)>& record_memory)
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
-  absl::Status CompleteTask(std::vector<std::string> texts, std::string_view encoding_request,
-                            FileMode file_mode) {
+  absl::Status CompleteTask(std::vector<std::string> texts, const proto::TaskInput& input) {
+    const FileMode file_mode = GetFileMode(input);
     texts_ = std::move(texts);
     encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess(file_mode));
-    if (!encoding_request.empty()) FF_RETURN_IF_ERROR(StartEncoderProcess(encoding_request));
+    if (input.has_encoding()) FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
     TimePoint inspection_time = Clock::now() + kInspectionInterval;
     while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
       FF_RETURN_IF_ERROR(HandleEvents());
@@ -110,9 +109,9 @@ class TaskExecution {
   }
 
   // From here on, stdout_ is the output of the encoder.
-  absl::Status StartEncoderProcess(std::string_view request) {
+  absl::Status StartEncoderProcess(const EncodingRequest& request) {
     int run_file_fd = -1;
-    if (GetSortStep(request) == SortStep::kWriteRuns) {
+    if (request.sort_step() == EncodingRequest::WRITE_RUNS) {
       FF_ASSIGN_OR_RETURN(const RunExchange* const exchange, RunExchange::GetInstance(cluster_));
       run_file_fd = exchange->GetRunFileFd();
     }
@@ -292,20 +291,18 @@ class TaskExecution {
 absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
                                  TaskOutputEncoder& encoder,
                                  const std::function<void(uint64_t)>& record_memory) {
-  guest::MallocPtr<char> input(static_cast<char*>(task.data));
-  std::string_view payload(input.get(), task.size);
-  FileMode file_mode = TakeCollectionRequest(payload) ? FileMode::kMerge : FileMode::kForbid;
-  if (TakeCollectionRequest(payload, kTemporaryCollectionRequest)) file_mode = FileMode::kCollect;
-  const std::string encoding_request(TakeEncodingRequest(payload));
-  const SortStep sort_step = GetSortStep(encoding_request);
-  if (sort_step != SortStep::kNone) FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, encoding_request));
-  if (sort_step == SortStep::kMerge) {
-    return CompleteRangeTask(cluster, task.id, encoding_request, payload, encoder);
+  guest::MallocPtr<char> payload(static_cast<char*>(task.data));
+  proto::TaskInput input;
+  FF_RETURN_IF_ERROR(ParseTaskPayload({payload.get(), task.size}, input));
+  payload.reset();
+  if (input.encoding().sort_step() != EncodingRequest::NO_SORT) {
+    FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, input.encoding()));
   }
-  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskPayload(payload));
-  input.reset();
+  if (input.has_range()) return CompleteRangeTask(cluster, task.id, input, encoder);
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskReads(input));
+  input.mutable_gzip_data()->DeleteSubrange(0, input.gzip_data_size());  // Clear frees nothing.
   return TaskExecution(cluster, task.id, encoder, record_memory)
-      .CompleteTask(std::move(texts), encoding_request, file_mode);
+      .CompleteTask(std::move(texts), input);
 }
 
 }  // namespace

@@ -16,16 +16,12 @@ namespace {
 
 class BamLane : public StreamLane {
  public:
-  BamLane(std::unique_ptr<LaneFile> bam_lane, UniqueFd file, Pipe pipe,
-          const EncodingRequest& request)
+  BamLane(std::unique_ptr<LaneFile> bam_lane, UniqueFd file, Pipe pipe, EncodingRequest request)
       : StreamLane(bam_lane->GetPath(), std::move(pipe.read_end)),
         bam_lane_(std::move(bam_lane)),
         file_(std::move(file)),
-        write_end_(std::move(pipe.write_end)) {
-    TaskPayload payload;
-    PrependEncodingRequest(request, payload);
-    for (const std::string_view part : payload.parts) request_ += part;
-  }
+        write_end_(std::move(pipe.write_end)),
+        request_(std::move(request)) {}
 
  private:
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
@@ -47,7 +43,7 @@ class BamLane : public StreamLane {
   const std::unique_ptr<LaneFile> bam_lane_;
   UniqueFd file_;
   UniqueFd write_end_;
-  std::string request_;
+  const EncodingRequest request_;
   EncoderProcess encoder_;
   absl::Status exit_status_;
 };
@@ -55,14 +51,14 @@ class BamLane : public StreamLane {
 MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t input_index,
                           size_t lane_index) {
   if (lanes_by_input.size() == 1 || lane_index >= lanes_by_input[1 - input_index].size()) {
-    return MateSelection::kAll;
+    return EncodingRequest::ALL_MATES;
   }
   std::error_code error;
   if (!std::filesystem::equivalent(lanes_by_input[0][lane_index]->GetPath(),
                                    lanes_by_input[1][lane_index]->GetPath(), error)) {
-    return MateSelection::kOneKind;
+    return EncodingRequest::MATES_OF_ONE_KIND;
   }
-  return input_index == 0 ? MateSelection::kFirst : MateSelection::kSecond;
+  return input_index == 0 ? EncodingRequest::FIRST_MATES : EncodingRequest::SECOND_MATES;
 }
 
 }  // namespace
@@ -84,9 +80,8 @@ absl::Status ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
       UniqueFd file(open(lane->GetPath().c_str(), O_RDONLY | O_CLOEXEC));
       if (!file.IsValid()) return MakeErrnoError("cannot open input %s", lane->GetPath());
       FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
-      const EncodingRequest request{
-
-          .fastq_mates = SelectMates(lanes_by_input, input_index, lane_index)};
+      EncodingRequest request;
+      request.set_fastq_mates(SelectMates(lanes_by_input, input_index, lane_index));
       lane = std::make_unique<BamLane>(std::move(lane), std::move(file), std::move(pipe), request);
     }
   }

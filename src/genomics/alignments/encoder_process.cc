@@ -15,7 +15,6 @@
 #include "base/installation.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
-#include "genomics/alignments/encoding_request.h"
 #include "protocol/map/worker_directory.h"
 
 namespace flockfork {
@@ -38,8 +37,8 @@ EncoderProcess::~EncoderProcess() {
   WaitForExit().IgnoreError();
 }
 
-absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd input, int output_fd,
-                                          int run_file_fd) {
+absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, UniqueFd input,
+                                          int output_fd, int run_file_fd) {
   std::vector<std::string> command = GetEncoderCommand();
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
@@ -47,7 +46,10 @@ absl::Status EncoderProcess::StartEncoder(std::string_view request, UniqueFd inp
   const UniqueFd request_file(memfd_create("encoding-request", MFD_CLOEXEC));
   if (!error_file_.IsValid() || !extracted_files_.IsValid() || !request_file.IsValid())
     return MakeErrnoError("memfd_create failed");
-  FF_RETURN_IF_ERROR(WriteFully(request_file.Get(), std::as_bytes(std::span(request))));
+  if (!request.SerializeToFileDescriptor(request_file.Get()) ||
+      lseek(request_file.Get(), 0, SEEK_SET) != 0) {
+    return MakeErrnoError("cannot write the request for flockfork-encode");
+  }
 
   // An inherited SIG_IGN would discard the exit status.
   signal(SIGCHLD, SIG_DFL);

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "genomics/alignments/encoding_request.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
@@ -21,9 +22,9 @@ class EncoderProcess {
   EncoderProcess& operator=(const EncoderProcess&) = delete;
   ~EncoderProcess();
 
-  // Converts `input` into `output_fd`, as the serialized `request` says. `input` stays open, so
+  // Converts `input` into `output_fd`, as `request` says. `input` stays open, so
   // that the encoder's error is not hidden by a SIGPIPE of the program.
-  absl::Status StartEncoder(std::string_view request, UniqueFd input, int output_fd,
+  absl::Status StartEncoder(const EncodingRequest& request, UniqueFd input, int output_fd,
                             int run_file_fd = -1);
 
   // Makes writes to the input fail once the encoder has exited.

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "genomics/alignments/encoding_request.h"
 #include "genomics/alignments/read_group.h"
@@ -14,7 +15,7 @@ namespace flockfork {
 OutputFormat SelectOutputFormat(const std::filesystem::path& path);
 
 // The command's part in an output that the clones' hosts encode. AddRequest and
-// FormatSortRequest can be concurrent with the methods that write.
+// MakeSortRequest can be concurrent with the methods that write.
 class OutputEncoding {
  public:
   using Writer = std::function<absl::Status(std::string_view)>;
@@ -25,22 +26,23 @@ class OutputEncoding {
 
   // Returns false if the output is the program's own bytes, which OutputMerger joins.
   bool IsEnabled() const {
-    return IsCompressed() || !read_groups_.empty() || request_.read_extraction.IsEnabled();
+    return IsCompressed() || !read_groups_.empty() || request_.has_read_extraction();
   }
   // Returns whether each task must be within one lane.
-  bool HasSeveralReadGroups() const { return request_.read_group_lines.size() > 1; }
+  bool HasSeveralReadGroups() const { return request_.read_group_lines().size() > 1; }
 
   // Makes the tasks write sorted runs in place of their records.
-  void EnableSort() { request_.sort_step = SortStep::kWriteRuns; }
+  void EnableSort() { request_.set_sort_step(EncodingRequest::WRITE_RUNS); }
   // Applies to all later requests.
   void ExcludeWorkers(const std::set<uint64_t>& file_ids) {
-    request_.excluded_file_ids.insert(file_ids.begin(), file_ids.end());
+    request_.mutable_excluded_file_ids()->Add(file_ids.begin(), file_ids.end());
   }
-  // Returns the serialized request for a step that runs without the program.
-  std::string FormatSortRequest(SortStep step) const;
+  // Returns the request for a step that runs without the program.
+  EncodingRequest MakeSortRequest(SortStep step) const;
 
-  void SetReadExtraction(ReadExtraction extraction) {
-    request_.read_extraction = std::move(extraction);
+  void SetReadExtraction(proto::ReadExtraction extraction) {
+    if (extraction.files().empty() && !extraction.omits_unaligned_records()) return;
+    *request_.mutable_read_extraction() = std::move(extraction);
   }
 
   // Call it before AddRequest, with what the program wrote before the fork.
@@ -63,12 +65,14 @@ class OutputEncoding {
   absl::Status WriteTrailer(const Writer& write, std::string_view text);
 
  private:
-  bool IsCompressed() const { return request_.format != OutputFormat::kText; }
+  bool IsCompressed() const { return request_.format() != EncodingRequest::TEXT; }
   // Encodes `text` on this host, without read extraction. With --sort it must have no records.
   absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text) const;
   absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text) const;
 
-  EncodingRequest request_;  // The fields that all tasks share.
+  EncodingRequest request_;  // The fields that all tasks share, except parent_output.
+  std::string parent_output_;
+  SharedBytes parent_output_part_;  // The same, as a part of a payload.
   std::vector<ReadGroup> read_groups_;
   std::string parent_header_;  // The complete SAM header lines that precede the fork.
   std::string parent_partial_line_;
@@ -77,7 +81,7 @@ class OutputEncoding {
   std::optional<std::string> withheld_blocks_;
 };
 
-// Runs the encoder on this host for the request in `payload`, and returns its output for `text`.
-absl::StatusOr<std::string> RunEncoder(const TaskPayload& payload, std::string_view text);
+// Runs the encoder on this host for `request`, and returns its output for `text`.
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text);
 
 }  // namespace flockfork

@@ -30,7 +30,10 @@ absl::StatusOr<std::string> EncodeOutputs(OutputFormat format,
   for (size_t index = 0; index < outputs_by_lane.size(); ++index) {
     InputTask task{.first_record_index = index, .lane_ranges = {{.lane_index = index}}};
     encoding.AddRequest(task);
-    FF_ASSIGN_OR_RETURN(const std::string output, RunEncoder(task.payload, outputs_by_lane[index]));
+    proto::TaskInput input;
+    EXPECT_TRUE(input.ParseFromString(task.payload.JoinParts()));
+    FF_ASSIGN_OR_RETURN(const std::string output,
+                        RunEncoder(input.encoding(), outputs_by_lane[index]));
     FF_RETURN_IF_ERROR(encoding.WriteTaskOutput(write, output));
   }
   FF_RETURN_IF_ERROR(encoding.WriteTrailer(write, ""));
@@ -38,7 +41,7 @@ absl::StatusOr<std::string> EncodeOutputs(OutputFormat format,
 }
 
 std::string GetBamError(const std::string& text) {
-  const absl::Status status = EncodeOutputs(OutputFormat::kBam, {}, "", {text}).status();
+  const absl::Status status = EncodeOutputs(EncodingRequest::BAM, {}, "", {text}).status();
   EXPECT_TRUE(absl::IsFailedPrecondition(status)) << status;
   return status.ToString();
 }
@@ -47,21 +50,21 @@ TEST(OutputEncodingTest, ReplacesReadGroupsOfHeaderAndRecords) {
   const std::string header_end = "LN:99\n@RG\tID:old\n@PG\tID:p\n";
   std::string unterminated_record = FormatRecord();
   unterminated_record.pop_back();
-  EXPECT_EQ(
-      GetValue(EncodeOutputs(
-          OutputFormat::kText, {R"(@RG\tID:a\tSM:x y)", "@RG\tID:b", "@RG\tID:b"}, "@SQ\tSN:chr1\t",
-          {header_end + FormatRecord("\tRG:Z:old\tNM:i:0"), header_end + unterminated_record,
-           header_end + FormatRecord("\tRG:Z:old\tRG:Z:other")})),
-      absl::StrCat(kHeader, "@RG\tID:a\tSM:x y\n@RG\tID:b\n@PG\tID:p\n",
-                   FormatRecord("\tRG:Z:a\tNM:i:0"), FormatRecord("\tRG:Z:b"),
-                   FormatRecord("\tRG:Z:b")));
+  EXPECT_EQ(GetValue(EncodeOutputs(
+                EncodingRequest::TEXT, {R"(@RG\tID:a\tSM:x y)", "@RG\tID:b", "@RG\tID:b"},
+                "@SQ\tSN:chr1\t",
+                {header_end + FormatRecord("\tRG:Z:old\tNM:i:0"), header_end + unterminated_record,
+                 header_end + FormatRecord("\tRG:Z:old\tRG:Z:other")})),
+            absl::StrCat(kHeader, "@RG\tID:a\tSM:x y\n@RG\tID:b\n@PG\tID:p\n",
+                         FormatRecord("\tRG:Z:a\tNM:i:0"), FormatRecord("\tRG:Z:b"),
+                         FormatRecord("\tRG:Z:b")));
 }
 
 TEST(OutputEncodingTest, BamDoesNotDependOnWhichProcessWritesTheHeader) {
   const std::string record = FormatRecord();
   EXPECT_EQ(
-      GetValue(EncodeOutputs(OutputFormat::kBam, {}, kHeader, {record, "", record})),
-      GetValue(EncodeOutputs(OutputFormat::kBam, {}, "", {kHeader + record, kHeader + record})));
+      GetValue(EncodeOutputs(EncodingRequest::BAM, {}, kHeader, {record, "", record})),
+      GetValue(EncodeOutputs(EncodingRequest::BAM, {}, "", {kHeader + record, kHeader + record})));
 }
 
 TEST(OutputEncodingTest, RefusesTextThatBamCannotRepresent) {

@@ -19,9 +19,9 @@ std::string CompressReads(const std::string& reads) {
 
 }  // namespace
 
-absl::StatusOr<ExtractedReads> ExtractReads(const ReadExtraction& extraction,
+absl::StatusOr<ExtractedReads> ExtractReads(const proto::ReadExtraction& extraction,
                                             absl::string_view task_output) {
-  const std::vector<ReadExtraction::File>& files = extraction.files;
+  const auto& files = extraction.files();
   ExtractedReads result;
   std::vector<std::string> escaped_reads(files.size());
   // hisat2 writes an empty line for a FASTQ read without bases.
@@ -37,19 +37,19 @@ absl::StatusOr<ExtractedReads> ExtractReads(const ReadExtraction& extraction,
         return absl::FailedPreconditionError(
             absl::StrCat("expected a SAM record and its read, not ", line));
       }
-      for (size_t index = 0; index < files.size(); ++index) {
-        if ((flags & files[index].flag_mask) != files[index].flags) continue;
+      for (int index = 0; index < files.size(); ++index) {
+        if ((flags & files[index].flag_mask()) != files[index].flags()) continue;
         absl::StrAppend(&escaped_reads[index], lines[line_index]);
       }
     }
-    if (!extraction.omits_unaligned_records || (flags & kUnalignedFlag) == 0)
+    if (!extraction.omits_unaligned_records() || (flags & kUnalignedFlag) == 0)
       absl::StrAppend(&result.sam, line, "\n");
   }
-  for (size_t index = 0; index < files.size(); ++index) {
+  for (int index = 0; index < files.size(); ++index) {
     const std::string reads =
         absl::StrReplaceAll(escaped_reads[index], {{"%0A", "\n"}, {"%0D", "\r"}, {"%25", "%"}});
-    result.contents_by_path[files[index].path] +=
-        files[index].is_compressed ? CompressReads(reads) : reads;
+    result.contents_by_path[files[index].path()] +=
+        files[index].is_compressed() ? CompressReads(reads) : reads;
   }
   return result;
 }

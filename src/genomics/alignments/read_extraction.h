@@ -8,25 +8,11 @@
 #include <vector>
 
 #include "base/status.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 
 inline constexpr uint32_t kUnalignedFlag = 0x4;
-
-// Fields of proto::MergePlan, for the clones, which link no protobuf.
-struct ReadExtraction {
-  struct File {
-    std::string path;
-    uint32_t flag_mask = 0;
-    uint32_t flags = 0;
-    bool is_compressed = false;
-  };
-
-  bool IsEnabled() const { return !files.empty() || omits_unaligned_records; }
-
-  std::vector<File> files;
-  bool omits_unaligned_records = false;
-};
 
 struct ExtractedReads {
   std::string sam;
@@ -34,7 +20,7 @@ struct ExtractedReads {
 };
 
 // In `task_output`, the original read follows each SAM record, as with --passthrough.
-absl::StatusOr<ExtractedReads> ExtractReads(const ReadExtraction& extraction,
+absl::StatusOr<ExtractedReads> ExtractReads(const proto::ReadExtraction& extraction,
                                             absl::string_view task_output);
 
 }  // namespace flockfork

@@ -1,5 +1,5 @@
-// The structures that the command, the workers and flockfork-encode exchange during a sort. All of
-// them belong to one installation, so the structures are copied in their memory layout.
+// The binary layouts of sorted runs, and of the input of the index builder. proto/map_task.proto
+// has the messages of a sort.
 #pragma once
 
 #include <isa-l.h>
@@ -54,7 +54,6 @@ struct RunLocation {
 
 // The records of a run with begin_key <= key < end_key.
 struct RunSlice {
-  uint32_t clone_id = 0;
   uint32_t run_index = 0;  // Orders records with equal keys.
   RunLocation location;
   SortKey begin_key = 0;
@@ -78,39 +77,6 @@ struct IndexEntry {
 };
 
 inline constexpr int kVirtualOffsetShift = 16;
-
-// In the following structures, VisitFields lists the fields in their serialized order.
-
-// Follows the BGZF data in the output of an alignment task.
-struct RunSummary {
-  std::vector<RunLocation> runs;
-  std::vector<SortKey> samples;
-  uint64_t checksum = 0;  // Of the records' names, flags and keys, in any order.
-
-  void VisitFields(auto visit) { visit(runs), visit(samples), visit(checksum); }
-};
-
-// Follows the encoding request in the input of a range task.
-struct RangeRequest {
-  std::vector<RunSlice> slices;
-  uint64_t timeout_ms = 0;
-  uint64_t round_index = 0;  // Each recovery of lost runs starts a round.
-
-  void VisitFields(auto visit) { visit(slices), visit(timeout_ms), visit(round_index); }
-};
-
-// Follows the BGZF data in the output of a range task.
-struct RangeSummary {
-  std::vector<IndexEntry> index_entries;  // With offsets from the start of the range.
-  std::vector<uint64_t> lost_file_ids;    // If there are any, the range has not been merged.
-  uint64_t checksum = 0;  // As in RunSummary. The sums over all ranges and all tasks are equal.
-  uint64_t reporter_file_id =
-      0;  // That of the task's worker, if it could not fetch the lost files.
-
-  void VisitFields(auto visit) {
-    visit(index_entries), visit(lost_file_ids), visit(checksum), visit(reporter_file_id);
-  }
-};
 
 template <typename Value>
 std::string_view ViewBytes(const Value& value) {
@@ -156,34 +122,6 @@ absl::StatusOr<Value> ReadValueAt(int fd, uint64_t offset) {
                       ReadFullyAt(fd, offset, std::as_writable_bytes(std::span(&value, 1))));
   if (byte_count == sizeof value) return value;
   return absl::DataLossError(absl::StrCat("a file of --sort is truncated at offset ", offset));
-}
-
-// A trailer has the size and the bytes of each field, and then the total size of these.
-std::string SerializeTrailer(auto trailer) {
-  std::string bytes;
-  trailer.VisitFields([&bytes](const auto& field) {
-    bytes.append(ViewBytes(ViewBytes(field).size())).append(ViewBytes(field));
-  });
-  bytes += ViewBytes(bytes.size());
-  return bytes;
-}
-
-// Removes the trailer from the end of `bytes`.
-template <typename Trailer>
-absl::StatusOr<Trailer> TakeTrailer(std::string_view& bytes) {
-  const size_t end_offset = bytes.size() - std::min(bytes.size(), sizeof(size_t));
-  size_t field_bytes = SIZE_MAX;
-  CopyBytes(bytes.substr(end_offset), field_bytes);
-  if (field_bytes > end_offset) {
-    return absl::DataLossError(
-        absl::StrCat("a sort message of ", bytes.size(), " bytes has no valid trailer"));
-  }
-  std::string_view fields = bytes.substr(end_offset - field_bytes, field_bytes);
-  bytes = bytes.substr(0, end_offset - field_bytes);
-  Trailer trailer;
-  trailer.VisitFields(
-      [&fields](auto& field) { CopyBytes(TakePrefix(fields, TakeValue<size_t>(fields)), field); });
-  return trailer;
 }
 
 }  // namespace flockfork

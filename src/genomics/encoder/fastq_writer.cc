@@ -39,7 +39,8 @@ class MateChecker {
 
  private:
   bool IsSplitting() const {
-    return selection_ == MateSelection::kFirst || selection_ == MateSelection::kSecond;
+    return selection_ == EncodingRequest::FIRST_MATES ||
+           selection_ == EncodingRequest::SECOND_MATES;
   }
 
   void RecordMissingMate() {
@@ -47,7 +48,7 @@ class MateChecker {
   }
 
   absl::Status GetStatus() const {
-    if (seen_flags_ == kMateFlags && selection_ == MateSelection::kOneKind) {
+    if (seen_flags_ == kMateFlags && selection_ == EncodingRequest::MATES_OF_ONE_KIND) {
       return absl::InvalidArgumentError(
           "the file has both mates; give it as the same lane of both --input options");
     }
@@ -101,10 +102,12 @@ absl::Status ConvertBamToFastq(MateSelection selection) {
           "a mate of read %s has no bases; remove the pair", bam_get_qname(record)));
     }
     FF_RETURN_IF_ERROR(checker.CheckRecord(bam_get_qname(record), mate_flag));
-    if (selection == (mate_flag == BAM_FREAD1 ? MateSelection::kSecond : MateSelection::kFirst)) {
+    if (selection ==
+        (mate_flag == BAM_FREAD1 ? EncodingRequest::SECOND_MATES : EncodingRequest::FIRST_MATES)) {
       continue;
     }
-    if (mate_flag != BAM_FREAD1 || checker.IsMatePending() || selection != MateSelection::kAll) {
+    if (mate_flag != BAM_FREAD1 || checker.IsMatePending() ||
+        selection != EncodingRequest::ALL_MATES) {
       record.swap(delayed_record);
     }
     FF_RETURN_IF_ERROR(write_record(record));

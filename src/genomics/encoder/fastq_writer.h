@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/status.h"
 #include "genomics/alignments/encoding_request.h"
 
 namespace flockfork {

@@ -5,12 +5,13 @@
 
 #include "base/file_io.h"
 #include "base/machine.h"
-#include "base/text_file.h"
 #include "genomics/alignments/output_merger.h"
+#include "genomics/alignments/read_extraction.h"
 #include "genomics/encoder/fastq_writer.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/range_merger.h"
 #include "genomics/encoder/sam_encoder.h"
+#include "protocol/map/message_trailer.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
@@ -38,10 +39,10 @@ absl::StatusOr<std::string> ReadWholeInput() {
 }
 
 // Returns the task's output without the extracted reads, which go to kExtractedFilesFd.
-absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
+absl::StatusOr<std::string> ReadTaskText(const EncodingRequest& request) {
   FF_ASSIGN_OR_RETURN(std::string input, ReadWholeInput());
-  if (!extraction.IsEnabled()) return input;
-  FF_ASSIGN_OR_RETURN(ExtractedReads reads, ExtractReads(extraction, input));
+  if (!request.has_read_extraction()) return input;
+  FF_ASSIGN_OR_RETURN(ExtractedReads reads, ExtractReads(request.read_extraction(), input));
   TaskOutputEncoder encoder;
   std::vector<TaskFile> files;
   for (const auto& [path, content] : reads.contents_by_path) {
@@ -54,12 +55,13 @@ absl::StatusOr<std::string> ReadTaskText(const ReadExtraction& extraction) {
   return std::move(reads.sam);
 }
 
-absl::StatusOr<TaskSummary> EncodeSam(const EncodingRequest& request, std::string_view parent_text,
-                                      RunWriter* run_writer, BGZF* output) {
+absl::StatusOr<proto::EncodingSummary> EncodeSam(const EncodingRequest& request,
+                                                 std::string_view parent_text,
+                                                 RunWriter* run_writer, BGZF* output) {
   SamEncoder encoder(request, output, run_writer);
   FF_RETURN_IF_ERROR(encoder.AppendParentText(parent_text));
-  if (request.read_extraction.IsEnabled()) {
-    FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
+  if (request.has_read_extraction()) {
+    FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request));
     FF_RETURN_IF_ERROR(encoder.AppendText(task_text));
   } else {
     FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
@@ -67,9 +69,9 @@ absl::StatusOr<TaskSummary> EncodeSam(const EncodingRequest& request, std::strin
   return encoder.FinishText();
 }
 
-absl::StatusOr<TaskSummary> EncodeText(const EncodingRequest& request, std::string_view parent_text,
-                                       BGZF* output) {
-  size_t skipped_bytes = request.is_first_task ? 0 : SIZE_MAX;  // Of each write.
+absl::StatusOr<proto::EncodingSummary> EncodeText(const EncodingRequest& request,
+                                                  std::string_view parent_text, BGZF* output) {
+  size_t skipped_bytes = request.is_first_task() ? 0 : SIZE_MAX;  // Of each write.
   const auto write_text = [&](std::string_view text) {
     text.remove_prefix(std::min(skipped_bytes, text.size()));
     // A gzip stream of the program is not compressed again.
@@ -78,20 +80,23 @@ absl::StatusOr<TaskSummary> EncodeText(const EncodingRequest& request, std::stri
                : WriteToBgzf(output, text);
   };
   std::optional<uint64_t> header_line_count;
-  if (request.header_line_count >= 0) header_line_count = request.header_line_count;
+  if (request.has_header_line_count()) header_line_count = request.header_line_count();
   OutputMerger merger(write_text, header_line_count);
   FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
-  FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request.read_extraction));
+  FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request));
   const std::string_view header = merger.FindTaskHeader(task_text);
-  if (!request.is_first_task) skipped_bytes = header.size();
+  if (!request.is_first_task()) skipped_bytes = header.size();
   FF_RETURN_IF_ERROR(merger.AppendTaskOutput(task_text));
-  return TaskSummary{{header.begin(), header.end()}, !task_text.empty()};
+  proto::EncodingSummary summary;
+  summary.set_header(header.data(), header.size());
+  summary.set_has_output(!task_text.empty());
+  return summary;
 }
 
 absl::Status WriteStandardOutput(OutputFormat format,
                                  const std::function<absl::Status(BGZF*)>& write_content) {
   std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
-      bgzf_dopen(dup(STDOUT_FILENO), format == OutputFormat::kText ? "wu" : "w"), bgzf_close);
+      bgzf_dopen(dup(STDOUT_FILENO), format == EncodingRequest::TEXT ? "wu" : "w"), bgzf_close);
   const int thread_count =
       std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
   if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
@@ -104,32 +109,35 @@ absl::Status WriteStandardOutput(OutputFormat format,
 absl::Status MergeRange() {
   RangeMerger merger;
   FF_RETURN_IF_ERROR(WriteStandardOutput(
-      OutputFormat::kBam, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
+      EncodingRequest::BAM, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
   return merger.WriteSummary(STDOUT_FILENO);
 }
 
 absl::Status EncodeTaskOutput() {
-  FF_ASSIGN_OR_RETURN(const std::string request_bytes,
-                      ReadTextFile(absl::StrCat("/proc/self/fd/", kEncodingRequestFd)));
-  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(request_bytes));
-  if (request.fastq_mates != MateSelection::kNone) return ConvertBamToFastq(request.fastq_mates);
-  if (request.sort_step == SortStep::kMerge) return MergeRange();
-  if (request.sort_step == SortStep::kIndex) return BuildIndex();
-  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output.bytes));
+  EncodingRequest request;
+  if (!request.ParseFromFileDescriptor(kEncodingRequestFd)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("descriptor ", kEncodingRequestFd, " has no request of `flockfork map`"));
+  }
+  if (request.fastq_mates() != EncodingRequest::NO_MATES)
+    return ConvertBamToFastq(request.fastq_mates());
+  if (request.sort_step() == EncodingRequest::MERGE) return MergeRange();
+  if (request.sort_step() == EncodingRequest::INDEX) return BuildIndex();
+  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output()));
   std::string parent_text(parent_output.text_bytes, '\0');
   FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
 
   const auto run_writer =
-      request.sort_step == SortStep::kWriteRuns ? std::make_unique<RunWriter>() : nullptr;
-  TaskSummary summary;
+      request.sort_step() == EncodingRequest::WRITE_RUNS ? std::make_unique<RunWriter>() : nullptr;
+  proto::EncodingSummary summary;
   const auto write_content = [&](BGZF* output) -> absl::Status {
-    FF_ASSIGN_OR_RETURN(summary, request.IsSam()
+    FF_ASSIGN_OR_RETURN(summary, IsSamRequest(request)
                                      ? EncodeSam(request, parent_text, run_writer.get(), output)
                                      : EncodeText(request, parent_text, output));
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format, write_content));
-  const std::string trailer = SerializeTrailer(std::move(summary));
+  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format(), write_content));
+  const std::string trailer = SerializeTrailer(summary);
   FF_RETURN_IF_ERROR(WriteFully(STDOUT_FILENO, std::as_bytes(std::span(trailer))));
   return run_writer == nullptr ? absl::OkStatus() : run_writer->FinishRuns(STDOUT_FILENO);
 }

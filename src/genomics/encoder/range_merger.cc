@@ -11,6 +11,7 @@
 #include "base/file_io.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/run_record.h"
+#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 namespace {
@@ -76,6 +77,17 @@ void AddToIndex(const bam1_t& record, uint64_t end_offset, std::vector<IndexEntr
   ++((record.core.flag & BAM_FUNMAP) != 0 ? last_entry.unmapped_count : last_entry.mapped_count);
 }
 
+proto::RangeSummary::IndexEntry ConvertIndexEntry(const IndexEntry& entry) {
+  proto::RangeSummary::IndexEntry message;
+  message.set_reference_id(entry.reference_id);
+  message.set_begin_position(entry.begin_position);
+  message.set_end_position(entry.end_position);
+  message.set_end_offset(entry.end_offset);
+  message.set_mapped_count(entry.mapped_count);
+  message.set_unmapped_count(entry.unmapped_count);
+  return message;
+}
+
 }  // namespace
 
 absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
@@ -91,7 +103,7 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
   std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap;
   const auto advance_cursor = [&](SliceCursor& cursor) {
     const absl::StatusOr<bool> has_record = cursor.ReadRecord(context.get());
-    if (!has_record.ok()) summary_.lost_file_ids.push_back(cursor.GetFileId());
+    if (!has_record.ok()) summary_.add_lost_file_ids(cursor.GetFileId());
     if (has_record.value_or(false)) heap.emplace(cursor.GetMergeKey(), &cursor);
   };
   std::deque<SliceCursor> cursors;
@@ -99,7 +111,7 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
     const auto header = TakeValue<SliceHeader>(input);
     advance_cursor(cursors.emplace_back(header.slice, TakePrefix(input, header.frame_bytes)));
   }
-  for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids.empty();) {
+  for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids().empty();) {
     SliceCursor& cursor = *heap.top().second;
     heap.pop();
     const int record_bytes = bam_write1(output, &cursor.GetRecord());
@@ -108,8 +120,8 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
           "cannot write the record of the read %s as BAM", bam_get_qname(&cursor.GetRecord())));
     }
     offset += record_bytes;
-    AddToIndex(cursor.GetRecord(), offset, summary_.index_entries);
-    summary_.checksum += ComputeRecordChecksum(cursor.GetRecord());
+    AddToIndex(cursor.GetRecord(), offset, index_entries_);
+    summary_.set_checksum(summary_.checksum() + ComputeRecordChecksum(cursor.GetRecord()));
     advance_cursor(cursor);
   }
   return absl::OkStatus();
@@ -120,22 +132,23 @@ absl::Status RangeMerger::WriteSummary(int output_fd) {
   constexpr uint64_t kBlockSizeFieldOffset = 16;  // BSIZE, which is the size minus 1.
   uint64_t block_offset = 0;
   uint64_t uncompressed_offset = 0;
-  auto entry = summary_.index_entries.begin();
-  while (entry != summary_.index_entries.end()) {
+  auto entry = index_entries_.begin();
+  while (entry != index_entries_.end()) {
     FF_ASSIGN_OR_RETURN(const uint16_t size_field,
                         ReadValueAt<uint16_t>(output_fd, block_offset + kBlockSizeFieldOffset));
     const uint64_t next_offset = block_offset + size_field + 1;
     FF_ASSIGN_OR_RETURN(const uint32_t content_bytes,
                         ReadValueAt<uint32_t>(output_fd, next_offset - sizeof(uint32_t)));
-    for (; entry != summary_.index_entries.end(); ++entry) {
+    for (; entry != index_entries_.end(); ++entry) {
       const uint64_t offset_in_block = entry->end_offset - uncompressed_offset;
       if (offset_in_block >= content_bytes && offset_in_block > 0) break;
       entry->end_offset = block_offset << kVirtualOffsetShift | offset_in_block;
+      *summary_.add_index_entries() = ConvertIndexEntry(*entry);
     }
     block_offset = next_offset;
     uncompressed_offset += content_bytes;
   }
-  const std::string trailer = SerializeTrailer(std::move(summary_));
+  const std::string trailer = SerializeTrailer(summary_);
   return WriteFully(output_fd, std::as_bytes(std::span(trailer)));
 }
 

@@ -3,6 +3,7 @@
 #include <htslib/bgzf.h>
 
 #include "genomics/alignments/sort_format.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 
@@ -17,7 +18,8 @@ class RangeMerger {
   absl::Status WriteSummary(int output_fd);
 
  private:
-  RangeSummary summary_;  // Its offsets count uncompressed bytes until WriteSummary.
+  proto::RangeSummary summary_;
+  std::vector<IndexEntry> index_entries_;  // Their offsets count uncompressed bytes.
 };
 
 }  // namespace flockfork

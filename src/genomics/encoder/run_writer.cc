@@ -9,6 +9,7 @@
 #include "base/spool_file.h"
 #include "base/unique_fd.h"
 #include "genomics/alignments/encoding_request.h"
+#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 namespace {
@@ -19,7 +20,7 @@ constexpr size_t kBlockBytes = 16 << 10;
 constexpr int kCompressionLevel = 1;
 
 // Concurrent tasks share the file. Each appends with one write, on a description of its own.
-absl::StatusOr<RunLocation> AppendToRunFile(std::string_view run, uint64_t block_count) {
+absl::StatusOr<proto::RunSummary::Run> AppendToRunFile(std::string_view run, uint64_t block_count) {
   const UniqueFd file(
       open(absl::StrCat("/proc/self/fd/", kRunFileFd).c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
   if (!file.IsValid()) return MakeErrnoError("cannot open the temporary file of --sort");
@@ -30,7 +31,11 @@ absl::StatusOr<RunLocation> AppendToRunFile(std::string_view run, uint64_t block
   if (write(file.Get(), run.data(), run.size()) != std::ssize(run)) {
     return absl::ErrnoToStatus(errno, kCloneSpoolError);
   }
-  return RunLocation{header.file_id, lseek(file.Get(), 0, SEEK_CUR) - run.size(), block_count};
+  proto::RunSummary::Run location;
+  location.set_file_id(header.file_id);
+  location.set_offset(lseek(file.Get(), 0, SEEK_CUR) - run.size());
+  location.set_block_count(block_count);
+  return location;
 }
 
 void AppendFrame(ZSTD_CCtx* context, std::string_view block, std::string& frames) {
@@ -64,13 +69,13 @@ absl::Status RunWriter::AddRecord(const bam1_t& record) {
   records_ += ViewBytes(header);
   records_.append(reinterpret_cast<const char*>(record.data), header.data_bytes);
   records_.resize(offset + size);
-  summary_.checksum += ComputeRecordChecksum(record);
+  summary_.set_checksum(summary_.checksum() + ComputeRecordChecksum(record));
   return absl::OkStatus();
 }
 
 absl::Status RunWriter::FinishRuns(int output_fd) {
   FF_RETURN_IF_ERROR(WriteRun());
-  const std::string trailer = SerializeTrailer(std::move(summary_));
+  const std::string trailer = SerializeTrailer(summary_);
   return WriteFully(output_fd, std::as_bytes(std::span(trailer)));
 }
 
@@ -99,18 +104,18 @@ absl::Status RunWriter::WriteRun() {
   records_.clear();
   references_.clear();
   run.insert(0, ViewBytes(blocks));
-  FF_ASSIGN_OR_RETURN(summary_.runs.emplace_back(), AppendToRunFile(run, blocks.size()));
+  FF_ASSIGN_OR_RETURN(*summary_.add_runs(), AppendToRunFile(run, blocks.size()));
   return absl::OkStatus();
 }
 
 void RunWriter::SampleKeys() {
   // Without a pseudorandom phase, the samples of all runs would cluster at the same quantiles.
-  uint64_t pending_bytes = summary_.checksum % kSampleIntervalBytes;
+  uint64_t pending_bytes = summary_.checksum() % kSampleIntervalBytes;
   for (const RecordReference& reference : references_) {
     pending_bytes += reference.size;
-    summary_.samples.insert(summary_.samples.end(), pending_bytes / kSampleIntervalBytes,
-                            reference.key);
-    pending_bytes %= kSampleIntervalBytes;
+    for (; pending_bytes >= kSampleIntervalBytes; pending_bytes -= kSampleIntervalBytes) {
+      summary_.add_samples(reference.key);
+    }
   }
 }
 

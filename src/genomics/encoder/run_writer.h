@@ -1,6 +1,7 @@
 #pragma once
 
 #include "genomics/encoder/run_record.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 
@@ -26,7 +27,7 @@ class RunWriter {
 
   std::string records_;
   std::vector<RecordReference> references_;
-  RunSummary summary_;
+  proto::RunSummary summary_;
 };
 
 }  // namespace flockfork

@@ -53,7 +53,7 @@ absl::Status SamEncoder::AppendParentText(std::string_view text) {
 }
 
 absl::Status SamEncoder::AppendText(std::string_view text) {
-  summary_.has_output |= !is_in_parent_text_ && !text.empty();
+  if (!is_in_parent_text_ && !text.empty()) summary_.set_has_output(true);
   for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
     line_ += text.substr(0, end);
     FF_RETURN_IF_ERROR(EncodeLine());
@@ -64,9 +64,9 @@ absl::Status SamEncoder::AppendText(std::string_view text) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<TaskSummary> SamEncoder::FinishText() {
+absl::StatusOr<proto::EncodingSummary> SamEncoder::FinishText() {
   // A later task without output does not complete the parent's last line.
-  if (!line_.empty() && (request_.is_first_task || summary_.has_output)) {
+  if (!line_.empty() && (request_.is_first_task() || summary_.has_output())) {
     FF_RETURN_IF_ERROR(EncodeLine());
   }
   FF_RETURN_IF_ERROR(FinishHeader());
@@ -80,20 +80,20 @@ bool SamEncoder::IsHeaderLine() const {
 absl::Status SamEncoder::EncodeLine() {
   if (line_.ends_with('\r')) line_.pop_back();
   size_t parent_bytes = std::min(std::exchange(parent_line_bytes_, 0), line_.size());
-  if (!request_.is_first_task && !IsHeaderLine()) line_.erase(0, std::exchange(parent_bytes, 0));
+  if (!request_.is_first_task() && !IsHeaderLine()) line_.erase(0, std::exchange(parent_bytes, 0));
   if (IsHeaderLine()) {
     AddHeaderLine(parent_bytes);
     return absl::OkStatus();
   }
   FF_RETURN_IF_ERROR(FinishHeader());
-  if (is_in_parent_text_ && !request_.is_first_task) return absl::OkStatus();
+  if (is_in_parent_text_ && !request_.is_first_task()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const MandatoryFields fields, SplitRecord(line_));
-  const bool is_bam = request_.format == OutputFormat::kBam;
+  const bool is_bam = request_.format() == EncodingRequest::BAM;
   if (is_bam) {
     FF_RETURN_IF_ERROR(CheckReferenceName(fields[kReferenceNameIndex]));
     FF_RETURN_IF_ERROR(CheckReferenceName(fields[kMateReferenceNameIndex]));
   }
-  if (!request_.read_group_id.empty()) {
+  if (!request_.read_group_id().empty()) {
     SetReadGroupTag(fields.back().data() + fields.back().size() - line_.data());
   }
   if (is_bam) return WriteBamRecord();
@@ -102,11 +102,10 @@ absl::Status SamEncoder::EncodeLine() {
 }
 
 void SamEncoder::AddHeaderLine(size_t parent_bytes) {
-  const bool is_replaced = line_.starts_with("@RG") && !request_.read_group_lines.empty();
+  const bool is_replaced = line_.starts_with("@RG") && !request_.read_group_lines().empty();
   if (!is_in_parent_text_ && (!is_replaced || parent_bytes > 0)) {
     const std::string_view task_part = std::string_view(line_).substr(parent_bytes);
-    summary_.header.insert(summary_.header.end(), task_part.begin(), task_part.end());
-    summary_.header.push_back('\n');
+    summary_.mutable_header()->append(task_part).append("\n");
   }
   if (is_replaced) return;
   if (line_.starts_with("@PG")) AddReadGroupLines();
@@ -115,19 +114,19 @@ void SamEncoder::AddHeaderLine(size_t parent_bytes) {
 
 void SamEncoder::AddReadGroupLines() {
   if (std::exchange(has_read_group_lines_, true)) return;
-  for (const auto& line : request_.read_group_lines) absl::StrAppend(&header_text_, line, "\n");
+  for (const auto& line : request_.read_group_lines()) absl::StrAppend(&header_text_, line, "\n");
 }
 
 absl::Status SamEncoder::FinishHeader() {
   if (!std::exchange(is_in_header_, false)) return absl::OkStatus();
   AddReadGroupLines();
-  if (request_.format != OutputFormat::kBam) {
-    return request_.is_first_task ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
+  if (request_.format() != EncodingRequest::BAM) {
+    return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
   }
   header_.reset(sam_hdr_parse(header_text_.size(), header_text_.c_str()));
   if (header_ == nullptr) return absl::InvalidArgumentError("the program's SAM header is invalid");
   if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
-  if (request_.is_first_task && bam_hdr_write(output_, header_.get()) != 0) {
+  if (request_.is_first_task() && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
   return absl::OkStatus();
@@ -141,7 +140,7 @@ void SamEncoder::SetReadGroupTag(size_t tags_offset) {
     line_.erase(offset, line_.find('\t', offset + 1) - offset);
     tag_offset = offset;
   }
-  line_.insert(tag_offset, request_.read_group_id).insert(tag_offset, kReadGroupPrefix);
+  line_.insert(tag_offset, request_.read_group_id()).insert(tag_offset, kReadGroupPrefix);
 }
 
 // sam_parse1 would turn a record with an unknown name into an unmapped one.

@@ -25,7 +25,7 @@ class SamEncoder {
   absl::Status AppendParentText(std::string_view text);
   // Takes the header and the records in pieces of any size.
   absl::Status AppendText(std::string_view text);
-  absl::StatusOr<TaskSummary> FinishText();
+  absl::StatusOr<proto::EncodingSummary> FinishText();
 
  private:
   absl::Status EncodeLine();
@@ -42,7 +42,7 @@ class SamEncoder {
   RunWriter* const run_writer_;
   std::string line_;  // Without its line end.
   std::string header_text_;
-  TaskSummary summary_;
+  proto::EncodingSummary summary_;
   size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
   bool is_in_parent_text_ = true;
   bool is_in_header_ = true;

@@ -40,11 +40,10 @@ std::unique_ptr<FileMerger> CreateMerger(PlannedFile::Format format, const proto
   }
 }
 
-ReadExtraction GetReadExtraction(const proto::MergePlan& plan) {
-  ReadExtraction extraction{.omits_unaligned_records = plan.omits_unaligned_records()};
-  for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
-    extraction.files.push_back({file.path(), file.flag_mask(), file.flags(), file.is_compressed()});
-  }
+proto::ReadExtraction GetReadExtraction(const proto::MergePlan& plan) {
+  proto::ReadExtraction extraction;
+  *extraction.mutable_files() = plan.read_files();
+  extraction.set_omits_unaligned_records(plan.omits_unaligned_records());
   return extraction;
 }
 

@@ -23,7 +23,7 @@ struct MergeOptions {
 std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
                                          const proto::MergePlan& plan);
 
-ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
+proto::ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
 
 // Executes the merge plan of a program. Only DiscardFiles and, after StartMerge, HasMerger can be
 // concurrent with other calls.

@@ -117,7 +117,7 @@ TEST_F(MergedFilesTest, RecomputesTheRatesOfASummary) {
 TEST_F(MergedFilesTest, ExtractsUnalignedReads) {
   EXPECT_THAT(PlanMerge("bowtie2", "--un un.fq -x ref --no-unal"),
               ElementsAre("-x", "ref", "--passthrough"));
-  const ReadExtraction extraction = GetReadExtraction(program_.merge_plan());
+  const proto::ReadExtraction extraction = GetReadExtraction(program_.merge_plan());
   const ExtractedReads reads =
       ExtractReads(extraction, "a\t0\t\n@a%0A\nb\t4\t\n@b%250A%0A\n").value();
   EXPECT_EQ(reads.sam, "a\t0\t\n");

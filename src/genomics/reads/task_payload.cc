@@ -1,29 +1,28 @@
 #include "genomics/reads/task_payload.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
-#include <cstring>
 
 #include "genomics/compression/gzip_codec.h"
 #include "genomics/reads/record_parser.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 namespace {
 
-// A payload has, for each input, a uint64_t segment count and the segments. A segment is this
-// header, the checkpoint as a gzip member, and the gzip data.
-struct SegmentHeader {
-  uint64_t checkpoint_bytes = 0;
-  uint64_t gzip_bytes = 0;
-  uint64_t skipped_bytes = 0;
-  uint64_t text_bytes = 0;
-  uint64_t blank_line_count = 0;
-};
-
 constexpr uint64_t kMaxReservedBytes = uint64_t{256} << 20;
 
-template <typename Value>
-std::string SerializeValue(const Value& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+absl::Status MakeTruncationError() { return absl::DataLossError("the task payload is truncated"); }
+
+// Returns the bytes that precede an element of gzip_data with `size_bytes`.
+std::string EncodeGzipFieldHeader(uint64_t size_bytes) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimitedType = 2;
+  std::array<uint8_t, 16> bytes{};
+  uint8_t* const size_field = CodedOutputStream::WriteTagToArray(
+      proto::TaskInput::kGzipDataFieldNumber << 3 | kLengthDelimitedType, bytes.data());
+  return {bytes.data(), CodedOutputStream::WriteVarint64ToArray(size_bytes, size_field)};
 }
 
 // Removes up to `byte_count` bytes from the start of `bytes`, and returns them.
@@ -33,25 +32,12 @@ std::string_view TakePrefix(std::string_view& bytes, uint64_t byte_count) {
   return prefix;
 }
 
-absl::StatusOr<std::string_view> ReadBytes(std::string_view& payload, uint64_t byte_count) {
-  if (byte_count > payload.size()) return absl::DataLossError("the task payload is truncated");
-  return TakePrefix(payload, byte_count);
-}
-
-template <typename Value>
-absl::StatusOr<Value> ReadValue(std::string_view& payload) {
-  FF_ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(payload, sizeof(Value)));
-  Value value;
-  std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof(value));
-  return value;
-}
-
 class SegmentSource : public TextSource {
  public:
-  SegmentSource(const SegmentHeader& header, std::string_view gzip_data)
+  SegmentSource(const proto::TaskInput::Segment& segment, std::string_view gzip_data)
       : decoder_([gzip_data]() mutable { return SharedBytes{std::exchange(gzip_data, {})}; }),
-        bytes_to_skip_(header.skipped_bytes),
-        bytes_to_read_(header.text_bytes) {}
+        bytes_to_skip_(segment.skipped_bytes()),
+        bytes_to_read_(segment.text_bytes()) {}
 
   // ISA-L trusts its state, so the member's checksum is verified before the state is used.
   absl::Status RestoreCheckpoint(std::string_view member) {
@@ -83,17 +69,15 @@ class SegmentSource : public TextSource {
   uint64_t bytes_to_read_;
 };
 
-// Consumes one segment of `payload`, and appends its normalized records to `text`.
-absl::Status DecodeSegment(std::string_view& payload, std::string& text) {
-  FF_ASSIGN_OR_RETURN(const auto header, ReadValue<SegmentHeader>(payload));
-  FF_ASSIGN_OR_RETURN(const auto checkpoint, ReadBytes(payload, header.checkpoint_bytes));
-  FF_ASSIGN_OR_RETURN(const auto gzip_data, ReadBytes(payload, header.gzip_bytes));
-  SegmentSource source(header, gzip_data);
-  if (!checkpoint.empty()) {
-    FF_RETURN_IF_ERROR(
-        AddContext(source.RestoreCheckpoint(checkpoint), "checkpoint of the task payload"));
+// Appends the normalized records of `segment` to `text`.
+absl::Status DecodeSegment(const proto::TaskInput::Segment& segment, std::string_view gzip_data,
+                           std::string& text) {
+  SegmentSource source(segment, gzip_data);
+  if (!segment.checkpoint().empty()) {
+    FF_RETURN_IF_ERROR(AddContext(source.RestoreCheckpoint(segment.checkpoint()),
+                                  "checkpoint of the task payload"));
   }
-  text.reserve(text.size() + std::min(header.text_bytes, kMaxReservedBytes) + 1);
+  text.reserve(text.size() + std::min(segment.text_bytes(), kMaxReservedBytes) + 1);
   RecordParser parser("task payload", source, /*is_file_start=*/false);
   while (true) {
     if (parser.ReadNormalizedRecord(&text)) continue;
@@ -101,11 +85,21 @@ absl::Status DecodeSegment(std::string_view& payload, std::string& text) {
     if (!has_record) break;
     FF_RETURN_IF_ERROR(parser.ReadRecord(&text));
   }
-  if (header.blank_line_count > 0) text += '\n';
+  if (segment.ends_with_blank_line()) text += '\n';
   return absl::OkStatus();
 }
 
 }  // namespace
+
+void TaskPayload::PrependPart(const SharedBytes& part) {
+  parts.insert(parts.begin(), part.bytes);
+  owners.insert(owners.begin(), part.owner);
+}
+
+void TaskPayload::AppendPart(const SharedBytes& part) {
+  parts.push_back(part.bytes);
+  owners.push_back(part.owner);
+}
 
 std::string TaskPayload::JoinParts() const {
   size_t total_bytes = 0;
@@ -122,23 +116,22 @@ PayloadSegment CompressSegment(std::string_view text) {
 
 TaskPayload EncodeTaskPayload(std::span<const std::vector<PayloadSegment>> segments_by_input) {
   TaskPayload payload;
-  const auto append_part = [&payload](const SharedBytes& part) {
-    payload.parts.push_back(part.bytes);
-    payload.owners.push_back(part.owner);
-  };
+  proto::TaskInput task;
   for (const std::vector<PayloadSegment>& segments : segments_by_input) {
-    append_part(ShareString(SerializeValue<uint64_t>(segments.size())));
+    proto::TaskInput::Reads& reads = *task.add_inputs();
     for (const PayloadSegment& segment : segments) {
-      const std::string checkpoint = CompressWithGzip(segment.gzip_checkpoint);
-      SegmentHeader header{.checkpoint_bytes = checkpoint.size(),
-                           .skipped_bytes = segment.skipped_bytes,
-                           .text_bytes = segment.text_bytes,
-                           .blank_line_count = segment.blank_line_count};
-      for (const SharedBytes& part : segment.gzip_parts) header.gzip_bytes += part.bytes.size();
-      append_part(ShareString(SerializeValue(header) + checkpoint));
-      std::ranges::for_each(segment.gzip_parts, append_part);
+      proto::TaskInput::Segment& message = *reads.add_segments();
+      message.set_checkpoint(CompressWithGzip(segment.gzip_checkpoint));
+      message.set_skipped_bytes(segment.skipped_bytes);
+      message.set_text_bytes(segment.text_bytes);
+      message.set_ends_with_blank_line(segment.blank_line_count > 0);
+      uint64_t gzip_bytes = 0;
+      for (const SharedBytes& part : segment.gzip_parts) gzip_bytes += part.bytes.size();
+      payload.AppendPart(ShareString(EncodeGzipFieldHeader(gzip_bytes)));
+      for (const SharedBytes& part : segment.gzip_parts) payload.AppendPart(part);
     }
   }
+  payload.PrependPart(ShareString(task.SerializeAsString()));
   return payload;
 }
 
@@ -148,16 +141,29 @@ TaskPayload EncodeTextPayload(std::span<const std::string> texts) {
   return EncodeTaskPayload(segments_by_input);
 }
 
-absl::StatusOr<std::vector<std::string>> DecodeTaskPayload(std::string_view payload) {
+absl::Status ParseTaskPayload(std::string_view payload, proto::TaskInput& task) {
+  const bool is_valid = task.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
+  return is_valid ? absl::OkStatus() : MakeTruncationError();
+}
+
+absl::StatusOr<std::vector<std::string>> DecodeTaskReads(const proto::TaskInput& task) {
+  if (task.inputs().empty()) return MakeTruncationError();
   std::vector<std::string> texts;
-  do {
-    FF_ASSIGN_OR_RETURN(const auto segment_count, ReadValue<uint64_t>(payload));
+  int data_index = 0;
+  for (const proto::TaskInput::Reads& reads : task.inputs()) {
     std::string& text = texts.emplace_back();
-    for (uint64_t index = 0; index < segment_count; ++index) {
-      FF_RETURN_IF_ERROR(DecodeSegment(payload, text));
+    for (const proto::TaskInput::Segment& segment : reads.segments()) {
+      if (data_index == task.gzip_data_size()) return MakeTruncationError();
+      FF_RETURN_IF_ERROR(DecodeSegment(segment, task.gzip_data(data_index++), text));
     }
-  } while (!payload.empty());
+  }
   return texts;
+}
+
+absl::StatusOr<std::vector<std::string>> DecodeTaskPayload(std::string_view payload) {
+  proto::TaskInput task;
+  FF_RETURN_IF_ERROR(ParseTaskPayload(payload, task));
+  return DecodeTaskReads(task);
 }
 
 }  // namespace flockfork

@@ -12,11 +12,18 @@
 
 namespace flockfork {
 
-// The payload is the concatenation of `parts`, which the `owners` of the same index keep alive.
+namespace proto {
+class TaskInput;
+}
+
+// A serialized proto::TaskInput: the concatenation of `parts`, which the `owners` of the same index
+// keep alive.
 struct TaskPayload {
   std::vector<std::string_view> parts;
   std::vector<std::shared_ptr<const void>> owners;
 
+  void PrependPart(const SharedBytes& part);
+  void AppendPart(const SharedBytes& part);
   std::string JoinParts() const;
   uint64_t CountBytes() const {
     uint64_t size_bytes = 0;
@@ -41,7 +48,10 @@ TaskPayload EncodeTaskPayload(std::span<const std::vector<PayloadSegment>> segme
 // Returns a payload that decodes to `texts`, one text of whole records for each input.
 TaskPayload EncodeTextPayload(std::span<const std::string> texts);
 
-// Returns the normalized text of each input. Thread-safe.
+absl::Status ParseTaskPayload(std::string_view payload, proto::TaskInput& task);
+
+// These return the normalized text of each input. Thread-safe.
+absl::StatusOr<std::vector<std::string>> DecodeTaskReads(const proto::TaskInput& task);
 absl::StatusOr<std::vector<std::string>> DecodeTaskPayload(std::string_view payload);
 
 }  // namespace flockfork

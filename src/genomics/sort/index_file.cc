@@ -15,7 +15,8 @@ std::string GetIndexPath(const std::string& bam_path, bool is_csi) {
 
 }  // namespace
 
-absl::Status IndexFile::StartIndex(std::string_view encoding_request, std::string_view header) {
+absl::Status IndexFile::StartIndex(const EncodingRequest& encoding_request,
+                                   std::string_view header) {
   FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
   encoder_input_ = std::move(pipe.write_end);
   encoder_.WaitForExit().IgnoreError();  // That of an abandoned index.
@@ -29,8 +30,13 @@ absl::Status IndexFile::StartIndex(std::string_view encoding_request, std::strin
   return WriteToEncoder(header);
 }
 
-absl::Status IndexFile::AddRange(std::vector<IndexEntry> entries, uint64_t range_bytes) {
-  for (IndexEntry& entry : entries) entry.end_offset += bam_bytes_ << kVirtualOffsetShift;
+absl::Status IndexFile::AddRange(const proto::RangeSummary& summary, uint64_t range_bytes) {
+  std::vector<IndexEntry> entries;
+  for (const proto::RangeSummary::IndexEntry& entry : summary.index_entries()) {
+    entries.push_back({entry.reference_id(), entry.begin_position(), entry.end_position(),
+                       entry.end_offset() + (bam_bytes_ << kVirtualOffsetShift),
+                       entry.mapped_count(), entry.unmapped_count()});
+  }
   bam_bytes_ += range_bytes;
   return WriteToEncoder(ViewBytes(entries));
 }

@@ -16,9 +16,9 @@ class IndexFile {
   explicit IndexFile(std::string bam_path) : bam_path_(std::move(bam_path)) {}
 
   // `header` is the BGZF blocks with which the BAM file starts. Discards earlier ranges.
-  absl::Status StartIndex(std::string_view encoding_request, std::string_view header);
+  absl::Status StartIndex(const EncodingRequest& encoding_request, std::string_view header);
   // Takes the entries for the next `range_bytes` of the BAM file.
-  absl::Status AddRange(std::vector<IndexEntry> entries, uint64_t range_bytes);
+  absl::Status AddRange(const proto::RangeSummary& summary, uint64_t range_bytes);
   // Writes the index under a temporary name.
   absl::Status FinishIndex();
   // Call it after the commit of the BAM file, which deletes earlier indexes.

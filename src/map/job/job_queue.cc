@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/spool_file.h"
-#include "protocol/map/collection_request.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 namespace {
@@ -33,8 +33,10 @@ absl::Status CheckResult(int64_t result) {
 }  // namespace
 
 void JobQueue::EnableFileCollection(bool includes_temporary_files) {
-  collection_request_ = kCollectionRequest;
-  if (includes_temporary_files) collection_request_ += kTemporaryCollectionRequest;
+  proto::TaskInput part;
+  part.set_file_mode(includes_temporary_files ? proto::TaskInput::COLLECT
+                                              : proto::TaskInput::MERGE);
+  collection_request_ = part.SerializeAsString();
 }
 
 absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count,

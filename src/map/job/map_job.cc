@@ -417,7 +417,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
   const OutputFormat format = SelectOutputFormat(options.output_path);
-  if (options.is_sorted && format != OutputFormat::kBam) {
+  if (options.is_sorted && format != EncodingRequest::BAM) {
     return absl::InvalidArgumentError(
         absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
   }
@@ -430,7 +430,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
   FF_ASSIGN_OR_RETURN(
       OutputFile output,
-      OutputFile::Create(options.output_path, /*allows_gzip=*/format != OutputFormat::kText));
+      OutputFile::Create(options.output_path, /*allows_gzip=*/format != EncodingRequest::TEXT));
   std::move(discard_collection).Cancel();
   return std::make_shared<MapJob>(options, std::move(client), std::move(output),
                                   std::move(encoding), collection, is_report_stream)

@@ -2,6 +2,8 @@
 
 #include <iostream>
 
+#include "protocol/map/message_trailer.h"
+
 namespace flockfork {
 namespace {
 
@@ -27,7 +29,7 @@ absl::Status SortJob::RetainInput(const InputTask& task) {
 }
 
 absl::Status SortJob::AddTaskOutput(std::string_view output) {
-  FF_ASSIGN_OR_RETURN(summaries_.emplace_back(), TakeTrailer<RunSummary>(output));
+  FF_ASSIGN_OR_RETURN(summaries_.emplace_back(), TakeTrailer<proto::RunSummary>(output));
   return encoding_.WriteTaskOutput(std::bind_front(&SortJob::AppendHeader, this), output);
 }
 
@@ -40,7 +42,7 @@ absl::Status SortJob::StartOutput() {
   written_range_count_ = 0;
   written_checksum_ = 0;
   FF_RETURN_IF_ERROR(output_.Write(header_));
-  return index_.StartIndex(encoding_.FormatSortRequest(SortStep::kIndex), header_);
+  return index_.StartIndex(encoding_.MakeSortRequest(EncodingRequest::INDEX), header_);
 }
 
 absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
@@ -51,7 +53,7 @@ absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
   });
   std::vector<Splitter> samples;
   for (size_t index = 0; index < summaries_.size(); ++index) {
-    for (const SortKey key : summaries_[index].samples) samples.push_back({key, index});
+    for (const SortKey key : summaries_[index].samples()) samples.push_back({key, index});
   }
   splitters_ = SelectSplitters(std::move(samples));
 
@@ -63,7 +65,7 @@ absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
     FF_RETURN_IF_ERROR(RecomputeLostRuns());
   }
   uint64_t expected_checksum = 0;
-  for (const RunSummary& summary : summaries_) expected_checksum += summary.checksum;
+  for (const proto::RunSummary& summary : summaries_) expected_checksum += summary.checksum();
   if (written_checksum_ != expected_checksum) {
     return absl::DataLossError(absl::StrFormat(
         "the sorted records have the checksum %016x, but those that the program wrote have %016x; "
@@ -105,44 +107,51 @@ absl::Status SortJob::MergeRanges() {
 }
 
 absl::StatusOr<TaskPayload> SortJob::CreateRangePayload(size_t range_index) const {
-  RangeRequest request{
-      .timeout_ms = kFetchTimeoutMs << std::min(recovery_count_, kMaxTimeoutDoublingCount),
-      .round_index = round_index_};
+  proto::TaskInput task;
+  *task.mutable_encoding() = encoding_.MakeSortRequest(EncodingRequest::MERGE);
+  proto::RangeRequest& request = *task.mutable_range();
+  request.set_timeout_ms(kFetchTimeoutMs << std::min(recovery_count_, kMaxTimeoutDoublingCount));
+  request.set_round_index(round_index_);
   for (size_t task_index = 0; task_index < summaries_.size(); ++task_index) {
     const SortKey begin_key = splitters_[range_index].GetKeyBound(task_index);
     const SortKey end_key = splitters_[range_index + 1].GetKeyBound(task_index);
     if (begin_key == end_key) continue;
-    for (const RunLocation& run : summaries_[task_index].runs) {
-      const auto run_index = static_cast<uint32_t>(request.slices.size());
-      request.slices.push_back({clone_ids_[task_index], run_index, run, begin_key, end_key});
+    for (const proto::RunSummary::Run& run : summaries_[task_index].runs()) {
+      proto::RangeRequest::Slice& slice = *request.add_slices();
+      slice.set_clone_id(clone_ids_[task_index]);
+      slice.set_run_index(request.slices_size() - 1);
+      slice.set_file_id(run.file_id());
+      slice.set_offset(run.offset());
+      slice.set_block_count(run.block_count());
+      slice.set_begin_key(begin_key);
+      slice.set_end_key(end_key);
     }
   }
-  return CreatePayload(encoding_.FormatSortRequest(SortStep::kMerge) +
-                       SerializeTrailer(std::move(request)));
+  return CreatePayload(task.SerializeAsString());
 }
 
 absl::Status SortJob::HandleRangeOutput(size_t range_index, const ReceivedTask& task) {
   FF_RETURN_IF_ERROR(AddContext(task.failure, "a merge task of --sort failed"));
   FF_ASSIGN_OR_RETURN(std::string_view blocks, ReadText(task));
-  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RangeSummary>(blocks));
-  lost_file_ids_.insert(summary.lost_file_ids.begin(), summary.lost_file_ids.end());
-  for (const uint64_t file_id : summary.lost_file_ids) {
-    if (summary.reporter_file_id != 0)
-      partition_detector_.AddFailure(summary.reporter_file_id, file_id);
+  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<proto::RangeSummary>(blocks));
+  lost_file_ids_.insert(summary.lost_file_ids().begin(), summary.lost_file_ids().end());
+  for (const uint64_t file_id : summary.lost_file_ids()) {
+    if (summary.reporter_file_id() != 0)
+      partition_detector_.AddFailure(summary.reporter_file_id(), file_id);
   }
   // A range after a failed one is merged again, since storing it could fill this host's disk.
   if (!lost_file_ids_.empty()) return absl::OkStatus();
   FF_CHECK(range_index == written_range_count_);
-  return WriteRange(std::move(summary), blocks);
+  return WriteRange(summary, blocks);
 }
 
-absl::Status SortJob::WriteRange(RangeSummary summary, std::string_view blocks) {
+absl::Status SortJob::WriteRange(const proto::RangeSummary& summary, std::string_view blocks) {
   const auto write_bytes = [&](std::string_view bytes) -> absl::Status {
-    FF_RETURN_IF_ERROR(index_.AddRange(std::move(summary.index_entries), bytes.size()));
+    FF_RETURN_IF_ERROR(index_.AddRange(summary, bytes.size()));
     return output_.Write(bytes);
   };
   FF_RETURN_IF_ERROR(encoding_.WriteBlocks(write_bytes, blocks));
-  written_checksum_ += summary.checksum;
+  written_checksum_ += summary.checksum();
   ++written_range_count_;
   recovery_count_ = 0;
   state_.UpdateValue([this](JobProgress& progress) {
@@ -164,8 +173,8 @@ absl::Status SortJob::RecomputeLostRuns() {
   lost_file_ids_.insert(excluded_file_ids.begin(), excluded_file_ids.end());
   std::vector<size_t> task_indexes;
   for (size_t index = 0; index < summaries_.size(); ++index) {
-    const std::vector<RunLocation>& runs = summaries_[index].runs;
-    if (!runs.empty() && lost_file_ids_.contains(runs[0].file_id)) task_indexes.push_back(index);
+    const auto& runs = summaries_[index].runs();
+    if (!runs.empty() && lost_file_ids_.contains(runs[0].file_id())) task_indexes.push_back(index);
   }
   lost_file_ids_.clear();
   return RunTasks(task_indexes, kRecomputedTasksPerHolder * CountHolders(), &SortJob::LoadInput,
@@ -186,11 +195,11 @@ absl::Status SortJob::ReplaceRuns(size_t task_index, const ReceivedTask& task) {
   const std::string records = DescribeRecords(inputs_[task_index].task.lane_ranges);
   FF_RETURN_IF_ERROR(AddContext(task.failure, "the task for " + records + " failed"));
   FF_ASSIGN_OR_RETURN(std::string_view output, ReadText(task));
-  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<RunSummary>(output));
+  FF_ASSIGN_OR_RETURN(auto summary, TakeTrailer<proto::RunSummary>(output));
   const auto discard_header = [](std::string_view) { return absl::OkStatus(); };
   FF_RETURN_IF_ERROR(encoding_.WriteTaskOutput(discard_header, output));
   // A read that has moved across the bound of a written range would be lost or duplicated.
-  if (written_range_count_ > 0 && summary.checksum != summaries_[task_index].checksum) {
+  if (written_range_count_ > 0 && summary.checksum() != summaries_[task_index].checksum()) {
     if (!output_.CanTruncate()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "a host was lost while the sorted output was being written to a stream, and the program "

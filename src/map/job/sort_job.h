@@ -51,7 +51,7 @@ class SortJob {
   absl::Status MergeRanges();
   absl::StatusOr<TaskPayload> CreateRangePayload(size_t range_index) const;
   absl::Status HandleRangeOutput(size_t range_index, const ReceivedTask& task);
-  absl::Status WriteRange(RangeSummary summary, std::string_view blocks);
+  absl::Status WriteRange(const proto::RangeSummary& summary, std::string_view blocks);
   absl::Status RecomputeLostRuns();
   absl::StatusOr<TaskPayload> LoadInput(size_t task_index) const;
   absl::Status ReplaceRuns(size_t task_index, const ReceivedTask& task);
@@ -70,7 +70,7 @@ class SortJob {
   std::string header_;  // BGZF blocks.
   // These three have an element for each alignment task.
   std::deque<RetainedInput> inputs_;
-  std::deque<RunSummary> summaries_;
+  std::deque<proto::RunSummary> summaries_;
   std::vector<uint32_t> clone_ids_;
   std::vector<Splitter> splitters_;
   size_t written_range_count_ = 0;

@@ -1,29 +1,59 @@
 #include "protocol/map/task_output.h"
 
-#include <cstring>
 #include <nlohmann/json.hpp>
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ff_process_usage, cpu_us, clone_peak_memory_bytes)
+#include "proto/map_task.pb.h"
+#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, id, path)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskFile, path, encoded_content, replaces_host_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileVersion, inode, size_bytes, change_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryListing, hashes, new_hashes, min_hash, max_hash, inode,
                                    birth_time_ns, worker_start_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum, is_listed, listing,
                                    is_link_lookup)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskOutput, text_bytes, removals, files, log_tail, usage,
-                                   opened_files, has_no_match, log_file_paths, temporary_files,
-                                   has_second_pass)
 
 namespace {
 
-// An output is the size of a zstd frame, that frame, and the other fields of TaskOutput in CBOR.
-using FrameSize = uint64_t;
+using FileMessages = google::protobuf::RepeatedPtrField<proto::TaskResult::File>;
 
 constexpr int kCompressionLevel = 1;
+
+void MoveFiles(std::vector<TaskFile>& files, FileMessages& messages) {
+  for (TaskFile& file : files) {
+    proto::TaskResult::File& message = *messages.Add();
+    message.set_path(std::move(file.path));
+    message.set_encoded_content(std::move(file.encoded_content));
+    message.set_replaces_host_file(file.replaces_host_file);
+  }
+}
+
+void MoveFiles(FileMessages& messages, std::vector<TaskFile>& files) {
+  for (proto::TaskResult::File& message : messages) {
+    files.push_back({message.path(), std::move(*message.mutable_encoded_content()),
+                     message.replaces_host_file()});
+  }
+}
+
+proto::TaskResult MakeTaskResult(TaskOutput output) {
+  proto::TaskResult result;
+  result.set_text_bytes(output.text_bytes);
+  for (const Removal& removal : output.removals) {
+    proto::TaskResult::Removal& message = *result.add_removals();
+    message.set_id(removal.id);
+    message.set_path(removal.path);
+  }
+  MoveFiles(output.files, *result.mutable_files());
+  MoveFiles(output.temporary_files, *result.mutable_temporary_files());
+  result.mutable_log_file_paths()->Add(output.log_file_paths.begin(), output.log_file_paths.end());
+  result.set_log_tail(output.log_tail);
+  result.set_cpu_us(output.usage.cpu_us);
+  result.set_clone_peak_memory_bytes(output.usage.clone_peak_memory_bytes);
+  result.set_has_no_match(output.has_no_match);
+  result.set_has_second_pass(output.has_second_pass);
+  result.set_opened_files(EncodeOpenedFiles(output.opened_files));
+  return result;
+}
 
 }  // namespace
 
@@ -42,17 +72,22 @@ absl::StatusOr<std::vector<OpenedFile>> DecodeOpenedFiles(std::string_view bytes
 }
 
 absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
-  try {
-    FrameSize frame_bytes = 0;
-    bytes.copy(reinterpret_cast<char*>(&frame_bytes), sizeof frame_bytes);
-    const std::string_view body = bytes.substr(sizeof frame_bytes);
-    TaskOutput output = nlohmann::json::from_cbor(body.substr(frame_bytes));
-    output.compressed_text = body.substr(0, frame_bytes);
-    return output;
-  } catch (const std::exception& error) {
-    return absl::DataLossError(
-        absl::StrCat("a task output of ", bytes.size(), " bytes is malformed: ", error.what()));
+  FF_ASSIGN_OR_RETURN(auto result, TakeTrailer<proto::TaskResult>(bytes));
+  TaskOutput output{
+      .compressed_text = bytes,
+      .text_bytes = result.text_bytes(),
+      .log_tail = result.log_tail(),
+      .usage = {result.cpu_us(), result.clone_peak_memory_bytes()},
+      .has_no_match = result.has_no_match(),
+      .log_file_paths = {result.log_file_paths().begin(), result.log_file_paths().end()},
+      .has_second_pass = result.has_second_pass()};
+  for (const auto& removal : result.removals()) {
+    output.removals.push_back({removal.id(), removal.path()});
   }
+  MoveFiles(*result.mutable_files(), output.files);
+  MoveFiles(*result.mutable_temporary_files(), output.temporary_files);
+  FF_ASSIGN_OR_RETURN(output.opened_files, DecodeOpenedFiles(result.opened_files()));
+  return output;
 }
 
 absl::Status DecompressText(const TaskOutput& output, std::span<char> text) {
@@ -78,7 +113,7 @@ TaskOutputEncoder::TaskOutputEncoder() : context_(ZSTD_createCCtx(), ZSTD_freeCC
 
 void TaskOutputEncoder::StartOutput() {
   ZSTD_CCtx_reset(context_.get(), ZSTD_reset_session_only);
-  encoded_bytes_ = sizeof(FrameSize);
+  encoded_bytes_ = 0;
   text_bytes_ = 0;
 }
 
@@ -89,11 +124,9 @@ void TaskOutputEncoder::AppendText(std::string_view text) {
 
 std::string_view TaskOutputEncoder::FinishOutput(TaskOutput output) {
   CompressText({}, ZSTD_e_end);
-  const FrameSize frame_bytes = encoded_bytes_ - sizeof frame_bytes;
-  std::memcpy(buffer_.data(), &frame_bytes, sizeof frame_bytes);
   buffer_.resize(encoded_bytes_);
   output.text_bytes = text_bytes_;
-  nlohmann::json::to_cbor(output, buffer_);
+  buffer_ += SerializeTrailer(MakeTaskResult(std::move(output)));
   return buffer_;
 }
 

@@ -3,19 +3,20 @@
 #include "base/spool_file.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
+#include "protocol/map/message_trailer.h"
 #include "worker/sort/run_exchange.h"
 
 namespace flockfork {
 namespace {
 
-absl::Status MergeRange(std::string_view encoding_request, UniqueFd slices,
+absl::Status MergeRange(const proto::EncodingRequest& request, UniqueFd slices,
                         TaskOutputEncoder& encoder) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CreateSpoolFile());
   // The output has about the size of the slices.
   FF_RETURN_IF_ERROR(AddContext(CheckSpoolSpace(output.Get(), lseek(slices.Get(), 0, SEEK_END)),
                                 kCloneSpoolError));
   EncoderProcess process;
-  FF_RETURN_IF_ERROR(process.StartEncoder(encoding_request, std::move(slices), output.Get()));
+  FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(slices), output.Get()));
   FF_RETURN_IF_ERROR(process.WaitForExit());
   std::vector<char> buffer(RunFile::kMaxChunkBytes);
   for (uint64_t offset = 0;; offset += buffer.size()) {
@@ -29,26 +30,26 @@ absl::Status MergeRange(std::string_view encoding_request, UniqueFd slices,
 
 }  // namespace
 
-absl::Status ExitIfExcluded(ff_cluster* cluster, std::string_view encoding_request) {
-  FF_ASSIGN_OR_RETURN(const EncodingRequest request, ParseEncodingRequest(encoding_request));
+absl::Status ExitIfExcluded(ff_cluster* cluster, const proto::EncodingRequest& request) {
   FF_ASSIGN_OR_RETURN(const RunExchange* const exchange, RunExchange::GetInstance(cluster));
   // The clone is not restarted, and its tasks go to the others.
-  if (request.excluded_file_ids.contains(exchange->GetRunFileId())) _exit(EXIT_SUCCESS);
+  if (std::ranges::count(request.excluded_file_ids(), exchange->GetRunFileId()) > 0)
+    _exit(EXIT_SUCCESS);
   return absl::OkStatus();
 }
 
-absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id,
-                               std::string_view encoding_request, std::string_view payload,
+absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id, const proto::TaskInput& input,
                                TaskOutputEncoder& encoder) {
-  FF_ASSIGN_OR_RETURN(const auto request, TakeTrailer<RangeRequest>(payload));
   FF_ASSIGN_OR_RETURN(RunExchange* const exchange, RunExchange::GetInstance(cluster));
-  FF_ASSIGN_OR_RETURN(FetchedRange range, exchange->FetchRange(request, task_id));
+  FF_ASSIGN_OR_RETURN(FetchedRange range, exchange->FetchRange(input.range(), task_id));
   encoder.StartOutput();
   if (range.lost_file_ids.empty()) {
-    FF_RETURN_IF_ERROR(MergeRange(encoding_request, std::move(range.file), encoder));
+    FF_RETURN_IF_ERROR(MergeRange(input.encoding(), std::move(range.file), encoder));
   } else {
-    encoder.AppendText(SerializeTrailer(RangeSummary{
-        .lost_file_ids = range.lost_file_ids, .reporter_file_id = exchange->GetRunFileId()}));
+    proto::RangeSummary summary;
+    summary.mutable_lost_file_ids()->Add(range.lost_file_ids.begin(), range.lost_file_ids.end());
+    summary.set_reporter_file_id(exchange->GetRunFileId());
+    encoder.AppendText(SerializeTrailer(summary));
   }
   const std::string_view output = encoder.FinishOutput({});
   const int error = ff_complete_task(cluster, task_id, output.data(), output.size());

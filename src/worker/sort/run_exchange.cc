@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/spool_file.h"
 #include "base/time.h"
+#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 namespace {
@@ -15,18 +16,16 @@ namespace {
 constexpr int kPollIntervalMs = 10;
 constexpr Duration kReceiveRetryInterval = 100ms;
 
+std::vector<RunSlice> ListSlices(const proto::RunTransfer& request) {
+  std::vector<RunSlice> slices;
+  for (const proto::RangeRequest::Slice& slice : request.slices()) {
+    const RunLocation location{slice.file_id(), slice.offset(), slice.block_count()};
+    slices.push_back({slice.run_index(), location, slice.begin_key(), slice.end_key()});
+  }
+  return slices;
+}
+
 }  // namespace
-
-// The body of a request is an array of RunSlice, and that of a reply is a chunk.
-struct RunExchange::MessageHeader {
-  enum class Type : uint64_t { kRequest, kChunk, kFileIsLost };
-
-  Type type = Type::kRequest;
-  uint64_t fetch_id = 0;
-  uint64_t file_id = 0;
-  uint64_t total_bytes = 0;
-  uint64_t offset = 0;
-};
 
 absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
   static const auto instance = [cluster]() -> absl::StatusOr<RunExchange*> {
@@ -42,21 +41,21 @@ absl::StatusOr<RunExchange*> RunExchange::GetInstance(ff_cluster* cluster) {
   return instance;
 }
 
-absl::StatusOr<FetchedRange> RunExchange::FetchRange(const RangeRequest& request,
+absl::StatusOr<FetchedRange> RunExchange::FetchRange(const proto::RangeRequest& request,
                                                      uint64_t task_id) {
   {
     const absl::MutexLock lock(&mutex_);
-    const std::set<uint64_t>& file_ids = lost_file_ids_by_round_[request.round_index];
+    const std::set<uint64_t>& file_ids = lost_file_ids_by_round_[request.round_index()];
     if (!file_ids.empty()) return FetchedRange{.lost_file_ids = {file_ids.begin(), file_ids.end()}};
   }
   FF_ASSIGN_OR_RETURN(FetchedRange range, FetchSlices(request, task_id));
   const absl::MutexLock lock(&mutex_);
-  lost_file_ids_by_round_[request.round_index].insert(range.lost_file_ids.begin(),
-                                                      range.lost_file_ids.end());
+  lost_file_ids_by_round_[request.round_index()].insert(range.lost_file_ids.begin(),
+                                                        range.lost_file_ids.end());
   return range;
 }
 
-absl::StatusOr<FetchedRange> RunExchange::FetchSlices(const RangeRequest& request,
+absl::StatusOr<FetchedRange> RunExchange::FetchSlices(const proto::RangeRequest& request,
                                                       uint64_t task_id) {
   FF_ASSIGN_OR_RETURN(UniqueFd file, CreateSpoolFile());
   const auto fetch = std::make_shared<RangeFetch>(std::move(file));
@@ -65,27 +64,28 @@ absl::StatusOr<FetchedRange> RunExchange::FetchSlices(const RangeRequest& reques
   SetFetch(fetch_id, fetch);
   const absl::Cleanup remove_fetch = [&] { SetFetch(fetch_id, nullptr); };
 
-  std::map<uint64_t, std::vector<RunSlice>> slices_by_file;
-  for (const auto& slice : request.slices) slices_by_file[slice.location.file_id].push_back(slice);
-  for (const auto& entry : slices_by_file) {
+  std::map<uint64_t, proto::RunTransfer> headers_by_file;
+  for (const auto& slice : request.slices()) *headers_by_file[slice.file_id()].add_slices() = slice;
+  for (auto& entry : headers_by_file) {
     fetch->AddTransfer(entry.first);
-    const MessageHeader header{.fetch_id = fetch_id, .file_id = entry.first};
-    const std::vector<RunSlice>& slices = entry.second;
-    if (header.file_id == GetRunFileId()) {
+    proto::RunTransfer& header = entry.second;
+    header.set_fetch_id(fetch_id);
+    header.set_file_id(entry.first);
+    if (header.file_id() == GetRunFileId()) {
       std::thread([=, this] {
-        if (!CopyOwnSlices(*fetch, slices).ok()) fetch->FailTransfer(header.file_id);
+        if (!CopyOwnSlices(*fetch, ListSlices(header)).ok()) fetch->FailTransfer(header.file_id());
       }).detach();
       continue;
     }
-    send_scheduler_.AddTransfer(slices[0].clone_id, /*is_urgent=*/true, [this, header, slices] {
-      const std::shared_ptr<RangeFetch> current_fetch = FindFetch(header.fetch_id);
-      if (current_fetch && !SendMessage(slices[0].clone_id, header, ViewBytes(slices)).ok())
-        current_fetch->FailTransfer(header.file_id);
+    send_scheduler_.AddTransfer(header.slices(0).clone_id(), /*is_urgent=*/true, [this, header] {
+      const std::shared_ptr<RangeFetch> current_fetch = FindFetch(header.fetch_id());
+      if (current_fetch && !SendMessage(header.slices(0).clone_id(), header, {}).ok())
+        current_fetch->FailTransfer(header.file_id());
       return false;
     });
   }
   while (ff_wait_task_redundant(cluster_, task_id, kPollIntervalMs) == -ETIMEDOUT) {
-    auto result = fetch->PollResult(std::chrono::milliseconds(request.timeout_ms));
+    auto result = fetch->PollResult(std::chrono::milliseconds(request.timeout_ms()));
     if (result.has_value()) return *std::move(result);
   }
   return absl::CancelledError();
@@ -101,7 +101,7 @@ absl::Status RunExchange::CopyOwnSlices(RangeFetch& fetch,
 }
 
 void RunExchange::ReceiveMessages() {
-  std::vector<char> buffer(sizeof(MessageHeader) + RunFile::kMaxChunkBytes);
+  std::vector<char> buffer(2 * RunFile::kMaxChunkBytes);
   while (true) {
     uint32_t clone_id = 0;
     // A superseded attempt's message is harmless: runs never change, and all IDs are random.
@@ -118,42 +118,44 @@ void RunExchange::ReceiveMessages() {
 }
 
 void RunExchange::HandleMessage(uint32_t clone_id, std::string_view message) {
-  const auto header = TakeValue<MessageHeader>(message);
-  if (header.type == MessageHeader::Type::kRequest) {
-    std::vector<RunSlice> slices;
-    CopyBytes(message, slices);
+  proto::RunTransfer header;
+  if (!TakeTrailer(message, header).ok()) return;  // Its transfer times out.
+  if (header.type() == proto::RunTransfer::REQUEST) {
+    std::vector<RunSlice> slices = ListSlices(header);
+    header.clear_slices();
     send_scheduler_.AddTransfer(clone_id, /*is_urgent=*/false,
                                 std::bind_front(&RunExchange::SendChunk, this, clone_id, header,
                                                 SliceReader(run_file_, std::move(slices))));
     return;
   }
-  const std::shared_ptr<RangeFetch> fetch = FindFetch(header.fetch_id);
+  const std::shared_ptr<RangeFetch> fetch = FindFetch(header.fetch_id());
   if (fetch == nullptr) return;
-  if (header.type == MessageHeader::Type::kChunk) {
-    fetch->WriteChunk(header.file_id, header.total_bytes, header.offset, message);
+  if (header.type() == proto::RunTransfer::CHUNK) {
+    fetch->WriteChunk(header.file_id(), header.total_bytes(), header.offset(), message);
   } else {
-    fetch->FailTransfer(header.file_id);
+    fetch->FailTransfer(header.file_id());
   }
 }
 
-bool RunExchange::SendChunk(uint32_t clone_id, MessageHeader header, SliceReader& reader) {
+bool RunExchange::SendChunk(uint32_t clone_id, proto::RunTransfer& header, SliceReader& reader) {
   // Another file ID is that of an earlier attempt of this clone.
-  if (header.file_id == GetRunFileId()) {
+  if (header.file_id() == GetRunFileId()) {
     if (const absl::StatusOr<SliceReader::Chunk> chunk = reader.ReadChunk(); chunk.ok()) {
-      header = {MessageHeader::Type::kChunk, header.fetch_id, header.file_id, chunk->total_bytes,
-                chunk->offset};
+      header.set_type(proto::RunTransfer::CHUNK);
+      header.set_total_bytes(chunk->total_bytes);
+      header.set_offset(chunk->offset);
       if (SendMessage(clone_id, header, chunk->bytes).ok()) return !chunk->IsLast();
     }
   }
-  header.type = MessageHeader::Type::kFileIsLost;
+  header.set_type(proto::RunTransfer::FILE_IS_LOST);
   SendMessage(clone_id, header, {}).IgnoreError();  // Fails only if the requester has ended.
   return false;
 }
 
-absl::Status RunExchange::SendMessage(uint32_t clone_id, const MessageHeader& header,
+absl::Status RunExchange::SendMessage(uint32_t clone_id, const proto::RunTransfer& header,
                                       std::string_view body) {
-  std::string message(ViewBytes(header));
-  message += body;
+  const std::string message =
+      absl::StrCat(absl::string_view(body.data(), body.size()), SerializeTrailer(header));
   const int error = ff_send_message(cluster_, clone_id, message.data(), message.size());
   return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "flockfork.h"
+#include "proto/map_task.pb.h"
 #include "worker/sort/range_fetch.h"
 #include "worker/sort/run_file.h"
 #include "worker/sort/send_scheduler.h"
@@ -25,21 +26,20 @@ class RunExchange {
 
   // Returns Cancelled once the task `task_id` is redundant. Does not wait again for a file that
   // an earlier request of the same round has found lost.
-  absl::StatusOr<FetchedRange> FetchRange(const RangeRequest& request, uint64_t task_id);
+  absl::StatusOr<FetchedRange> FetchRange(const proto::RangeRequest& request, uint64_t task_id);
 
  private:
-  struct MessageHeader;
-
   RunExchange(ff_cluster* cluster, RunFile run_file)
       : cluster_(cluster), run_file_(std::move(run_file)) {}
 
-  absl::StatusOr<FetchedRange> FetchSlices(const RangeRequest& request, uint64_t task_id);
+  absl::StatusOr<FetchedRange> FetchSlices(const proto::RangeRequest& request, uint64_t task_id);
   absl::Status CopyOwnSlices(RangeFetch& fetch, const std::vector<RunSlice>& slices) const;
   [[noreturn]] void ReceiveMessages();
   void HandleMessage(uint32_t clone_id, std::string_view message);
   // Returns whether another chunk follows.
-  bool SendChunk(uint32_t clone_id, MessageHeader header, SliceReader& reader);
-  absl::Status SendMessage(uint32_t clone_id, const MessageHeader& header, std::string_view body);
+  bool SendChunk(uint32_t clone_id, proto::RunTransfer& header, SliceReader& reader);
+  absl::Status SendMessage(uint32_t clone_id, const proto::RunTransfer& header,
+                           std::string_view body);
   std::shared_ptr<RangeFetch> FindFetch(uint64_t fetch_id);
   void SetFetch(uint64_t fetch_id, std::shared_ptr<RangeFetch> fetch);  // Null removes it.
 
