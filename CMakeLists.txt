@@ -4,7 +4,7 @@ project(Flockfork VERSION 0.5.0 LANGUAGES C CXX ASM)
 option(FLOCKFORK_BUILD_TESTS "Build unit tests and test guests" ON)
 option(FLOCKFORK_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(FLOCKFORK_SANITIZE_THREADS "Build with ThreadSanitizer; needs Clang" OFF)
-option(FLOCKFORK_PRECOMPILE_HEADERS "Precompile the headers of libraries; needs Clang" OFF)
+option(FLOCKFORK_PRECOMPILE_HEADERS "Precompile the headers of libraries" ON)
 option(FLOCKFORK_FUZZ "Instrument for libFuzzer and link the fuzzers; needs Clang" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -48,7 +48,7 @@ if(FLOCKFORK_BUILD_TESTS)
   enable_testing()
 endif()
 
-include(cmake/precompiled_headers.cmake)
+include(cmake/compiler_cache.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB component_lists CONFIGURE_DEPENDS
@@ -59,6 +59,10 @@ foreach(component_list IN LISTS component_lists)
     add_subdirectory(${component_directory})
   endif()
 endforeach()
+
+if(FLOCKFORK_PRECOMPILE_HEADERS)
+  include(cmake/precompiled_headers.cmake)
+endif()
 
 add_custom_target(thread_sanitizer_programs)
 add_dependencies(thread_sanitizer_programs flockfork_cli flockforkd unit_tests)

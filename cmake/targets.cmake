@@ -22,11 +22,13 @@ function(flockfork_add_library name)
   target_include_directories(ff_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(ff_${name} PUBLIC ${arg_LIBRARIES})
-  flockfork_use_precompiled_headers(ff_${name})
 endfunction()
 
 # flockfork_add_test(NAME SOURCES ... [LIBRARIES ...] [SHARD_COUNT N]) defines the GoogleTest program
 # NAME_test and adds it to the target unit_tests and to CTest, as N tests that can run in parallel.
+# Test code is cheaper to run than to optimize. The libraries that it links are the shipped ones.
+set(FLOCKFORK_TEST_COMPILE_OPTIONS -Og)
+find_program(LLD_PROGRAM ld.lld)
 add_custom_target(unit_tests)
 function(flockfork_add_test name)
   if(NOT FLOCKFORK_BUILD_TESTS)
@@ -35,7 +37,10 @@ function(flockfork_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "SHARD_COUNT" "SOURCES;LIBRARIES")
   add_executable(${name}_test ${arg_SOURCES})
   target_link_libraries(${name}_test PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
-  flockfork_use_precompiled_headers(${name}_test)
+  target_compile_options(${name}_test PRIVATE ${FLOCKFORK_TEST_COMPILE_OPTIONS})
+  if(LLD_PROGRAM)
+    target_link_options(${name}_test PRIVATE -fuse-ld=lld)
+  endif()
   set_target_properties(${name}_test PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   if(FLOCKFORK_SANITIZE_THREADS AND name MATCHES "^(config|doctor|guest|report|simulator)$")

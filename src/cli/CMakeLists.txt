@@ -10,7 +10,6 @@ set_source_files_properties(main.cc PROPERTIES
 target_link_libraries(flockfork_cli PRIVATE
   CLI11::CLI11 absl::time ff_client ff_doctor ff_local ff_map ff_process ff_report ff_slurm
   nlohmann_json::nlohmann_json)
-flockfork_use_precompiled_headers(flockfork_cli)
 if(NOT FLOCKFORK_SANITIZE_THREADS)  # Guests cannot load instrumented libraries.
   add_dependencies(flockfork_cli flockfork_huge_pages flockfork_map)
 endif()
