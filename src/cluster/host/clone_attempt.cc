@@ -236,8 +236,9 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
     return {};
   } else {
     const auto result = stored_output.get();
-    const absl::Status status =
-        result.ok() ? GetMember()->RecordResult(*result, /*is_fresh=*/false) : result.status();
+    // Descendants can read inherited files and write output after the clone's exit.
+    absl::Status status = result.ok() ? process_->VerifyInheritedState() : result.status();
+    if (status.ok()) status = GetMember()->RecordResult(*result, /*is_fresh=*/false);
     if (status.ok()) return {};
     Kill({absl::StrCat("committing standard output failed: ", status.message())});
   }

@@ -38,12 +38,23 @@ void TaskProcess::RemoveFileGuard(std::function<void()> clean_up) {
   guard_removed_.NotifyAll();
 }
 
+bool TaskProcess::WaitForFileGuards() {
+  const absl::MutexLock lock(&mutex_);
+  while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
+  return outcome_.ok();
+}
+
 absl::Status TaskProcess::WaitForOutcome() {
   if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
     KillNamespace(MakeGuestError(ECHILD, reason));
   }
+  // Background processes can have read inherited files since the exit.
+  if (WaitForFileGuards()) {
+    if (const absl::Status status = process_->VerifyInheritedState(); !status.ok()) {
+      RecordFailure(MakeGuestError(ECHILD, status.message()));
+    }
+  }
   absl::ReleasableMutexLock lock(&mutex_);
-  while (guard_count_ > 0) guard_removed_.WaitUntil(mutex_, TimePoint::max());
   // A process at its memory limit can also make paging fail.
   const std::string reason = process_->ExplainFailure(std::string(outcome_.message()));
   absl::Status outcome = reason == outcome_.message() ? outcome_ : MakeGuestError(ECHILD, reason);

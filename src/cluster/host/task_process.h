@@ -34,6 +34,9 @@ class TaskProcess {
   absl::Status WaitForOutcome();
 
  private:
+  // Returns false if the process has failed.
+  bool WaitForFileGuards();
+
   absl::Mutex mutex_;
   ConditionVariable guard_removed_;
   absl::Status outcome_ ABSL_GUARDED_BY(mutex_);
