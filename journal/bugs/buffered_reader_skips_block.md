@@ -1,4 +1,4 @@
-# An item skips a buffer of a file that another thread reads (open)
+# An item skips a buffer of a file that another thread reads
 
 Found by a tester (a model), area `rmemory`.
 
@@ -11,3 +11,5 @@ the clone dropped the buffer that the absent thread had filled.
 of a `BufferedReader` whose lock an absent thread holds. That needs CPython's private layout, and covers no other library's reader.
 
 **Test.** `tests/known_bugs/scripts/buffered_reader_skips_block.sh` exits 1, and its control 0.
+
+**Outcome.** A `fork(2)` child gives the same result, so it is a [limit](../../docs/guarantees.md#limits). `test_block_that_another_thread_has_read_is_skipped` shows both, and replaces the script.

@@ -36,3 +36,5 @@ that seek first or use `pread`, which were right. The cost is two reads of `fdin
 **Open.** Two samples miss an offset that moves back, and a file that is opened, read and closed between them
 (`calling_thread_fork_misses_briefly_opened_file.sh`). The latter looks like a file that a child handler has opened and positioned, which must
 work. A fork after a daemon's restart has the offsets that the retained process saw at its start, just after the `fork(2)`.
+
+**Outcome.** A `fork(2)` child gives the same result for a file that is open only during the call, so it is a [limit](../../docs/guarantees.md#limits). `test_file_that_is_open_only_during_the_call_has_a_later_offset` shows both, and replaces the script.

@@ -1,4 +1,4 @@
-# A moved offset reads as an empty file (fixed in part)
+# A moved offset reads as an empty file
 
 Found by a tester (a model), area `rmemory`, in the fix of `calling_thread_fork_mixes_descriptor_instants.md`.
 
@@ -21,7 +21,7 @@ All three would also fail the items that use `pread` or `mmap` or seek first, wh
 
 **Test.** `test_offset_that_the_parent_moves_is_not_reported` failed on the old code in its four cases.
 
-**Open.** `lseek` on the descriptor itself, as by `os.lseek`, a new file object or a subprocess, still reports the offset
+**Remainder of that fix.** `lseek` on the descriptor itself, as by `os.lseek`, a new file object or a subprocess, still reports the offset
 (`moved_offset_is_reported_by_lseek.sh`). So does `seek(0, os.SEEK_CUR)` of a file that is open for writing too, because `flush` calls it.
 
 **Attempt, undone.** `pthread_atfork` handlers of `libflockfork` read the offset of each read-only file just before and after the system call. If both were
@@ -34,3 +34,17 @@ The same objection applies to any exact offset beside an absent reader thread.
 
 **Rejected**, by reasoning and without a build: a second capture with a paused parent. It gives such an exact offset. It also needs a second `fork(2)`, which is unsafe without the fork hooks
 and visible with them. Each parent with a reader thread would get the pause's known issues, `child_hook_waits_for_paused_thread` among them.
+
+**Second fix.** The special offset is gone. The descriptor is *revoked*: it becomes `O_PATH` of a socket, so the kernel fails `read`, `pread`, `lseek` and `mmap`,
+and a reopen through `/proc`. `wc -c` does not trust the size of a socket, and fails. Nested forks keep the descriptor as it is; they used to turn such a handle into a closed
+socket, which reads as empty. The objection to `O_PATH` above still holds for `fstat`, which cannot fail and now describes a socket of size 0. Python's file objects
+therefore raise in `fileno` too, so only code that has the bare number sees it. Items that used `pread` or sought first now get an error, which names `initializer`.
+
+A `BufferedRandom` accepts writes into its buffer, and its `flush` seeks even without any. So a flush after the task cannot tell whether an item has written. It gets
+a buffer of one byte that is already full, and each write fails at once.
+
+**Later forks**, found by a tester (a model): `python_map_refork_reads_at_moved_offset`. After a daemon's restart, the retained process had a private copy of the moved offset and
+no other thread, so an item read from the middle of a record. That process now revokes each file whose offset differs from the parent's before the call. It does not learn the daemon's
+verdict, which would need a new message. So a later fork can revoke a file that the first one did not, or the reverse; a usable file has the same offset in both.
+
+**Tests.** The state program `moved_offset`, `test_file_whose_offset_the_parent_moves_fails_every_use` and `test_file_with_a_moved_offset_fails_in_later_forks` fail on 0.5.0.

@@ -34,3 +34,5 @@ if the copy's size or modification time differs from what the child saw.
 - `python_map_fails_sqlite_read_beside_small_commits`, kept as an expected failure. Beside 1 to 4 commits per second, 10 of 100 calls raise `disk I/O error`; the old code got those right, but read torn rows beside large transactions.
 
 Both cases of `test_sqlite_connection_is_readable_if_its_path_names_a_copy`, or their first form with an unlinked file, were seen to fail before the repairs.
+
+**Replaced.** Items can [no longer use](../sqlite-connections.md) the parent's connection, and this mechanism is deleted.

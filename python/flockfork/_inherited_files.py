@@ -8,7 +8,6 @@ import contextlib
 import errno
 import gc
 import io
-import os
 import socket
 import sys
 import weakref
@@ -20,14 +19,13 @@ from ._fork_hooks import unfreeze_objects
 from ._instance_search import find_instances, list_subclasses
 from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
 from ._library_buffers import is_file_type, is_output_file
-from ._sqlite_files import SqliteFiles
-from ._sqlite_transactions import SqliteTransactions
+from ._moved_offsets import is_revoked, revoke_file_objects
+from ._sqlite_connections import SqliteConnections
 
 _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {
     "gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile", "compression.zstd": "ZstdFile"
 }
-_UNKNOWN_OFFSET = (1 << 63) - 1  # From src/checkpoint/files/file_offsets.h.
 # A file can be closed or unseekable, or can wrap an object of any class.
 _ignore_errors = contextlib.suppress(Exception)
 
@@ -53,13 +51,13 @@ def _select_instances(instances: list[Any], *types: type) -> list[Any]:
     return [instance for instance in instances if issubclass(type(instance), types)]
 
 
-def _find_files(connection_types: tuple[type, ...]) -> list[Any]:
-    """Returns every object with the methods of a file, and the instances of `connection_types`."""
+def _find_files(other_types: tuple[type, ...]) -> list[Any]:
+    """Returns every object with the methods of a file, and the instances of `other_types`."""
     global _searched_frozen_count
     types = [
         entry
         for entry in list_subclasses(object)
-        if is_file_type(entry) or issubclass(entry, connection_types)
+        if is_file_type(entry) or issubclass(entry, other_types)
     ]
     # A search of the frozen objects freezes all others too, so it is not repeated without need.
     are_frozen_files_known = gc.get_freeze_count() == _searched_frozen_count
@@ -84,37 +82,13 @@ def _refuse_write(data: object) -> int:
     raise OSError(errno.EBADF, "a clone cannot write to a compressed file of the parent")
 
 
-def _has_unknown_offset(raw: io.FileIO) -> bool:
-    with _ignore_errors:
-        return io.FileIO.tell(raw) == _UNKNOWN_OFFSET
-    return False
-
-
-def _guard_unknown_offset(raw: Any) -> None:
-    """The kernel fails a read at _UNKNOWN_OFFSET, but reports that offset and seeks from it."""
-    tell, seek = raw.tell, raw.seek
-
-    def get_known_offset() -> Any:
-        if _has_unknown_offset(raw):
-            message = "the parent moved the offset during the capture; seek to an absolute position"
-            raise OSError(errno.EINVAL, message, raw.name)
-        return tell()
-
-    def seek_known_offset(offset: int, whence: int = os.SEEK_SET) -> Any:
-        # BufferedRandom.flush seeks by 0 bytes.
-        if whence == os.SEEK_CUR and (offset != 0 or not raw.writable()):
-            get_known_offset()
-        return seek(offset, whence)
-
-    raw.tell, raw.seek = get_known_offset, seek_known_offset
-
-
 class InheritedFiles:
     """Created in the parent, so that the clones need not fetch every object."""
 
     def __init__(self) -> None:
         connection_types = _get_loaded_types({"sqlite3": "Connection"})
-        files = _find_files(connection_types)
+        cursor_types = _get_loaded_types({"sqlite3": "Cursor"})
+        files = _find_files(connection_types + cursor_types)
 
         def select_open_files(*types: type) -> list[Any]:
             return [file for file in _select_instances(files, *types) if _get_descriptor(file) >= 0]
@@ -123,23 +97,19 @@ class InheritedFiles:
         self._buffers = select_open_files(*_BUFFER_TYPES)
         self._text_files = select_open_files(io.TextIOWrapper)
         self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
-        self._connections = _select_instances(files, *connection_types)
-        self._sqlite_files: SqliteFiles | None = None
+        self._sqlite_connections = SqliteConnections(
+            _select_instances(files, *connection_types), _select_instances(files, *cursor_types)
+        )
         known_ids = set(map(id, (*self._buffers, *self._text_files, sys.stdout, sys.stderr)))
         self._other_outputs = [
             file for file in files if id(file) not in known_ids and is_output_file(file)
         ]
-        self.extension_files = ExtensionFiles(files)
+        self._extension_files = ExtensionFiles(files)
         self._writers: list[Any] = []
         for file in (*self._text_files, *self._buffers):
             with _ignore_errors:
                 if isinstance(getattr(file, "buffer", file), io.BufferedRandom):
                     file.flush()  # So that the clones can read those bytes.
-
-    def isolate_databases(self) -> None:
-        """In the child that the daemon captures. A later fork inherits the first child's state."""
-        if self._sqlite_files is None:
-            self._sqlite_files = SqliteFiles(self._connections)
 
     def find_native_buffers(self) -> None:
         """In the child that the daemon captures, where no other thread can close a stream."""
@@ -151,9 +121,8 @@ class InheritedFiles:
 
     def replace_buffers(self) -> None:
         """In a clone."""
-        moved_files = [raw for raw in self._raw_files if _has_unknown_offset(raw)]
-        for raw in moved_files:  # A new buffer must get past the guard of an enclosing map().
-            vars(raw).pop("tell", None)
+        files = (*self._raw_files, *self._buffers, *self._text_files)
+        revoked_files = {id(file): file for file in files if is_revoked(_get_descriptor(file))}
         states = []
         for buffer in self._buffers:
             with _ignore_errors:
@@ -163,21 +132,22 @@ class InheritedFiles:
                     continue
                 offset = None
                 with _ignore_errors:
-                    if has_descriptor and buffer.raw.tell() != _UNKNOWN_OFFSET:
+                    if has_descriptor:
                         offset = buffer.tell()
                 states.append((buffer, buffer.raw, offset))
                 _reset_buffer(buffer, io.BytesIO())  # Receives the parent's pending text.
         for text_file in self._text_files:
             with _ignore_errors:
                 text_file.flush()
+                if id(text_file) in revoked_files:
+                    text_file.reconfigure(write_through=True)
         for buffer, raw, offset in states:
             with _ignore_errors:
                 if offset is not None:
                     raw.seek(offset)
             with _ignore_errors:
                 _reset_buffer(buffer, raw)
-        for raw in moved_files:
-            _guard_unknown_offset(raw)
+        revoke_file_objects(list(revoked_files.values()))
         for compressor in self._compressors:
             compressor.write = _refuse_write
             # For a write method that the parent has bound.
@@ -192,11 +162,9 @@ class InheritedFiles:
                     file.reconfigure(write_through=True)
                 elif file.writable():
                     self._writers.append(file)
-        self.extension_files.detach_files()
+        self._extension_files.detach_files()
         self._library_buffers = LibraryBuffers(self._other_outputs, self._cpp_buffers)
-        assert self._sqlite_files is not None
-        self._sqlite_files.validate_copies()
-        self._sqlite_transactions = SqliteTransactions(self._connections)
+        self._sqlite_connections.detach_connections()
 
     def flush_files(self) -> None:
         """Raises OSError if this clone has written to a file whose descriptor is detached."""
@@ -208,12 +176,10 @@ class InheritedFiles:
                 if error.errno == errno.ESPIPE:  # Mode "a+" seeks in the log after the write.
                     continue
                 raise create_write_error(getattr(file, "name", None)) from error
-        self.extension_files.check_unwritten()
+        self._extension_files.check_unwritten()
         self._library_buffers.check_unwritten()
-        self._sqlite_transactions.check_unwritten()
 
-    def check_databases(self) -> None:
-        """Raises OSError if this clone may have read inconsistent files of a database."""
-        assert self._sqlite_files is not None
-        self._sqlite_files.check_unchanged()
-        self._sqlite_transactions.check_active()
+    def explain_error(self, error: BaseException) -> None:
+        """Adds the remedy to the message of `error`, if a detached file can have caused it."""
+        self._extension_files.explain_error(error)
+        self._sqlite_connections.explain_error(error)

@@ -75,9 +75,10 @@ class _ErrorPickler(pickle.Pickler):
         return _rebuild_error, (error_type, reduction[1]), state or None
 
 
-def describe_failure(item_index: int, error: BaseException) -> ItemFailure:
-    """Call it while `error` is being handled."""
-    failure = ItemFailure(f"item {item_index} failed in a clone:\n{traceback.format_exc()}")
+def describe_failure(item_index: int | None, error: BaseException) -> ItemFailure:
+    """Call it while `error` is being handled. `item_index` is None for the initializer."""
+    name = "the initializer" if item_index is None else f"item {item_index}"
+    failure = ItemFailure(f"{name} failed in a clone:\n{traceback.format_exc()}")
     with contextlib.suppress(Exception):
         copy = pickle.loads(pickled_error := pickle.dumps(error))
         if _summarize_error(copy) == _summarize_error(error):

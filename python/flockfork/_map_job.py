@@ -41,13 +41,17 @@ class MapJob:
     """Its generators end early at the first failed item, and set `failure`."""
 
     def __init__(
-        self, function: Callable[[Any], object], items: Sequence[Any], request: ForkRequest
+        self,
+        function: Callable[[Any], object],
+        items: Sequence[Any],
+        initialize: Callable[[], object] | None,
+        request: ForkRequest,
     ) -> None:
         self.failure: ItemFailure | None = None
         self._request = request
         self._remaining_indices = range(len(items))
         flush_standard_streams()
-        self._worker = Worker(function, items, InheritedFiles(), CloneOutput())
+        self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None
 
@@ -151,7 +155,6 @@ class MapJob:
         """Returns only in the parent."""
 
         def prepare_child() -> None:
-            self._worker.files.isolate_databases()
             retain_child()
             self._worker.files.find_native_buffers()
 

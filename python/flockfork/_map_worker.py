@@ -22,8 +22,10 @@ class Worker:
 
     function: Callable[[Any], object]
     items: Sequence[Any]
+    initialize: Callable[[], object] | None  # None once it has run.
     files: InheritedFiles
     output: CloneOutput
+    initializer_failure: ItemFailure | None = None
     semaphores: list[range] = field(default_factory=list_semaphores)
     parent_thread_count: int = field(default_factory=lambda: len(os.listdir("/proc/self/task")))
 
@@ -42,15 +44,21 @@ class Worker:
     def _run_task(self, indices: range) -> bytes:
         function, items, clone_pid = self.function, self.items, os.getpid()
         values = []
-        failure = None
+        failure = self.initializer_failure
+        item_index = None
         try:
-            for item_index in indices:
+            if (initialize := self.initialize) is not None:
+                self.initialize = None
+                initialize()
+            for item_index in indices if failure is None else ():
                 values.append(function(items[item_index]))
         except BaseException as error:  # SystemExit is the item's outcome too.
             if os.getpid() != clone_pid:  # A child that the item has forked is exiting.
                 raise
-            self.files.extension_files.explain_error(error)
+            self.files.explain_error(error)
             failure = describe_failure(item_index, error)
+            if item_index is None:
+                self.initializer_failure = failure
         try:  # The clone can be ended once the parent has the output.
             flush_c_stdout()
             flush_standard_streams()
@@ -58,10 +66,6 @@ class Worker:
         except OSError as error:
             if failure is None:
                 values, failure = [], describe_failure(indices.start, error)
-        try:
-            self.files.check_databases()
-        except OSError as error:  # It also invalidates the values before a failed item.
-            values, failure = [], describe_failure(indices.start, error)
         return _pickle_task(indices, values, failure, self.output.take_calls())
 
 

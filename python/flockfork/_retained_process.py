@@ -17,7 +17,7 @@ import struct
 from collections.abc import Callable
 from typing import Any
 
-from ._shared_state import SharedState, unshare_descriptors
+from ._shared_state import SharedState, read_file_offsets, unshare_descriptors
 from .errors import FlockforkError, create_error
 
 _MAX_MESSAGE_BYTES = 1 << 16
@@ -46,6 +46,7 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
         self._target = target
         self._address = "\0flockfork-" + os.urandom(16).hex()
         self._parent_pid = os.getpid()
+        self._initial_offsets = read_file_offsets()
         self._signal_mask: set[int | signal.Signals] | None = None
 
     def __exit__(self, *exception_info: object) -> None:
@@ -100,6 +101,7 @@ class RetainedProcess(contextlib.AbstractContextManager["RetainedProcess"]):
 
     def _serve_calls(self, listener: socket.socket, on_exit: Callable[[], None]) -> None:
         unshare_descriptors(listener.fileno())
+        self.shared_state.revoke_moved_files(self._initial_offsets)
         parent_pidfd = ctypes.CDLL(None).syscall(_SYS_PIDFD_OPEN, self._parent_pid, 0)
         poller = select.poll()
         for fd in (parent_pidfd, listener.fileno()):

@@ -12,8 +12,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from ._mappings import MemoryMapping, read_mappings
+from ._moved_offsets import revoke_descriptor
 from ._write_detection import WriterMonitor, protect_dirty_pages
 from .errors import create_error
+
+FileOffsets = dict[tuple[int, int], int]  # By descriptor and inode number.
 
 _MAX_HASHED_BYTES = 256 << 20
 _MAX_COPIED_BYTES = 64 << 20
@@ -40,6 +43,15 @@ def _is_standard_output(fd: int) -> bool:
 def _is_input_file(fd: int, status: os.stat_result, flags: int) -> bool:
     is_readable = not flags & (os.O_WRONLY | os.O_APPEND | os.O_PATH)
     return stat.S_ISREG(status.st_mode) and is_readable and not _is_standard_output(fd)
+
+
+def read_file_offsets() -> FileOffsets:
+    offsets = {}
+    for fd, status, flags in _list_descriptors():
+        with contextlib.suppress(OSError):  # Another thread has closed it.
+            if _is_input_file(fd, status, flags):
+                offsets[fd, status.st_ino] = os.lseek(fd, 0, os.SEEK_CUR)
+    return offsets
 
 
 def _reopen_file(fd: int, source_fd: int, flags: int) -> None:
@@ -105,7 +117,11 @@ class SharedState:
     """Records the state that clones can read and that another process can change."""
 
     def __init__(self) -> None:
-        self._fds = [entry[0] for entry in _list_descriptors() if _is_input_file(*entry)]
+        self._names_by_fd = {
+            entry[0]: f"the file of descriptor {entry[0]}"
+            for entry in _list_descriptors()
+            if _is_input_file(*entry)
+        }
         self._mappings = [
             mapping
             for mapping in read_mappings()
@@ -118,6 +134,16 @@ class SharedState:
         except OSError as error:
             self._error = error
 
+    def revoke_moved_files(self, initial_offsets: FileOffsets) -> None:
+        """Call it after unshare_descriptors, with the parent's offsets from before the fork(2)."""
+        mapped_inodes = {mapping.inode for mapping in self._mappings}
+        for (fd, inode), offset in read_file_offsets().items():
+            if fd in self._names_by_fd and offset != initial_offsets.get((fd, inode), 0):
+                if inode in mapped_inodes:  # Only a descriptor may be able to check that file.
+                    self._names_by_fd[os.dup(fd)] = self._names_by_fd[fd]
+                del self._names_by_fd[fd]
+                revoke_descriptor(fd)
+
     def copy_writable_files(self) -> None:
         """Replaces small files that are open for writing, and still unchanged, with copies."""
         if self._error is not None:
@@ -125,7 +151,7 @@ class SharedState:
         remaining_bytes = _MAX_COPIED_BYTES
         # A mapping would still show the original, which only its descriptor may be able to check.
         mapped_inodes = {mapping.inode for mapping in self._mappings}
-        fds = [fd for fd in self._fds if os.fstat(fd).st_ino not in mapped_inodes]
+        fds = [fd for fd in self._names_by_fd if os.fstat(fd).st_ino not in mapped_inodes]
         for size, fd in sorted((os.fstat(fd).st_size, fd) for fd in fds):
             if size > remaining_bytes or not fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_RDWR:
                 continue
@@ -138,7 +164,7 @@ class SharedState:
                 name, version = self._read_descriptor_version(fd, _list_tmpfs_devices())
                 if copied_bytes == size and version == self._versions[name]:
                     _reopen_file(fd, copy.fileno(), os.O_RDONLY)
-                    self._fds.remove(fd)
+                    del self._names_by_fd[fd]
 
     def check_unchanged(self) -> None:
         """Raises a FlockforkError with ESTALE unless the state is the recorded one."""
@@ -168,11 +194,11 @@ class SharedState:
 
     def _read_descriptor_version(self, fd: int, hashed_devices: set[int]) -> tuple[str, object]:
         version = self._read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), hashed_devices)
-        return f"the file of descriptor {fd}", (version, os.lseek(fd, 0, os.SEEK_CUR))
+        return self._names_by_fd[fd], (version, os.lseek(fd, 0, os.SEEK_CUR))
 
     def _read_versions(self) -> Iterator[tuple[str, object]]:
         tmpfs_devices = _list_tmpfs_devices()  # No write through a mapping sets timestamps there.
-        for fd in self._fds:
+        for fd in self._names_by_fd:
             yield self._read_descriptor_version(fd, tmpfs_devices)
         code_paths = {mapping.name for mapping in self._mappings if b"x" in mapping.permissions}
         monitored_files = set()

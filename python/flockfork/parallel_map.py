@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Generator, Iterable, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
 from ._map_fork import ForkRequest
@@ -19,6 +20,8 @@ def map_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
+    initializer: Callable[..., object] | None = None,
+    initargs: Iterable[Any] = (),
     min_clone_count: int | None = None,
     max_attempts: int = 0,
     timeout: float | None = None,
@@ -31,7 +34,8 @@ def map_items(
 
     The clones inherit `function`, `items` and everything that they refer to. Only the return values
     are pickled. An item can run more than once. If `function` raises, so does this call, with the
-    exception of the first such item.
+    exception of the first such item. Each process calls `initializer(*initargs)` once, before its
+    first item. If that raises, so does this call.
 
     The job waits up to `queue_timeout` seconds for `min_clone_count` hosts, by default without
     limit and for one, and grows to `clone_count`. With `timeout` and no `queue_timeout`, it starts
@@ -41,8 +45,9 @@ def map_items(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
         clone_hosts, take_scratch_views(),
     )
+    initialize = _bind_initializer(initializer, initargs)
     values: list[Value] = []
-    job = MapJob(function, _convert_to_sequence(items), request)
+    job = MapJob(function, _convert_to_sequence(items), initialize, request)
     with contextlib.closing(job.run_with_recovery()) as batches:
         for task_values in batches:
             values += task_values
@@ -57,6 +62,8 @@ def imap_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
+    initializer: Callable[..., object] | None = None,
+    initargs: Iterable[Any] = (),
     min_clone_count: int | None = None,
     max_attempts: int = 0,
     timeout: float | None = None,
@@ -70,9 +77,10 @@ def imap_items(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
         clone_hosts, take_scratch_views(),
     )
+    initialize = _bind_initializer(initializer, initargs)
 
     def generate_values() -> Generator[Any, None, None]:
-        job = MapJob(function, _convert_to_sequence(items), request)
+        job = MapJob(function, _convert_to_sequence(items), initialize, request)
         with contextlib.closing(job.run_once(_IMAP_WINDOW_BYTES)) as batches:
             next(batches, None)
             yield None
@@ -84,6 +92,16 @@ def imap_items(
     values = generate_values()
     next(values)
     return values
+
+
+def _bind_initializer(
+    initializer: Callable[..., object] | None, initargs: Iterable[Any]
+) -> Callable[[], object] | None:
+    if initializer is None:
+        return None
+    if not callable(initializer):
+        raise TypeError(f"initializer={initializer!r} must be callable")
+    return partial(initializer, *initargs)
 
 
 def _convert_to_sequence(items: Iterable[Item]) -> Sequence[Item]:

@@ -84,6 +84,15 @@ absl::StatusOr<UniqueFd> CreateSignalFd(uint64_t mask) {
                       "signalfd");
 }
 
+// O_PATH fails all I/O with EBADF. Unlike a regular file, a socket cannot be reopened through
+// procfs, and no program takes its st_size for the number of bytes that a read would return.
+absl::StatusOr<UniqueFd> CreateRevokedFile() {
+  FF_ASSIGN_OR_RETURN(const UniqueFd placeholder,
+                      CheckCreated(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const std::string path = absl::StrCat("/proc/self/fd/", placeholder.Get());
+  return CheckCreated(open(path.c_str(), O_PATH | O_CLOEXEC), "opening a socket with O_PATH");
+}
+
 // A guest can have inherited a stateless device from outside a container that has no /dev.
 absl::StatusOr<UniqueFd> OpenHostPath(const std::string& path, int flags, FdTable& fd_table) {
   constexpr const char* kDevicePaths[] = {"/dev/null", "/dev/zero", "/dev/full", "/dev/random",
@@ -248,6 +257,8 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateEndpoint(OpenFile::Endpoint endpoin
       FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
       return std::move(sockets.remote);
     }
+    case OpenFile::REVOKED_FILE:
+      return CreateRevokedFile();
     default:
       if (host_files_.stdin_fd >= 0) return DuplicateFd(host_files_.stdin_fd);
       // With access mode 3, reads fail with EBADF instead of reporting a false end of the input.

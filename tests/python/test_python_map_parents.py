@@ -17,35 +17,6 @@ map_items = functools.partial(flockfork.map, clone_count=2, queue_timeout=60, ti
 def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 """
-# Has the indentation of the scripts that follow it.
-SQLITE_TABLES = """
-        import contextlib, sqlite3, tempfile
-        with contextlib.closing(sqlite3.connect("database")) as database:
-            database.executescript('''pragma journal_mode={mode};
-                create table settings as select 'old' as value;
-                create table progress as select 'none' as value''')
-        database = sqlite3.connect("database", isolation_level=None, check_same_thread=False)
-        database.execute("pragma journal_mode={mode}")
-        def read_setting(connection):
-            return connection.execute("select value from settings").fetchall()[0][0]
-        def restart_wal(connection):
-            assert connection.execute("pragma wal_checkpoint(restart)").fetchall()[0][0] == 0
-            connection.execute("update progress set value = 'done'")
-        @contextlib.contextmanager
-        def start_item(function):  # A clone calls the function after the end of the block.
-            def call_function(directory):
-                while os.path.exists(directory):
-                    time.sleep(0.01)
-                return function()
-            with tempfile.TemporaryDirectory(dir=".") as directory:
-                yield flockfork.imap(call_function, [directory], 1, queue_timeout=60, timeout=60)
-"""
-# The item starts the transaction, which needs neither a lock nor a journal file.
-SQLITE_WRITE = (
-    "file.executescript('pragma locking_mode=exclusive; pragma journal_mode=memory');"
-    "pid = os.getpid(); write = lambda: "
-    "file.execute('insert into t values (1)') and os.getpid() == pid and file.commit()"
-)
 
 
 @pytest.fixture(scope="module")
@@ -245,7 +216,6 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
     "file = tarfile.open('out', 'w|gz'); write = lambda: file.addfile(tarfile.TarInfo('x'))",
     "file = zipfile.ZipFile('out', 'w', zipfile.ZIP_DEFLATED).open('member', 'w');"
     "write = functools.partial(file.write, b'x')",
-    "file = sqlite3.connect('out'); file.execute('create table t(n)');" + SQLITE_WRITE,
     "file = type('Writer', (io.BufferedWriter,), {})(io.FileIO('out', 'w'));"
     "write = lambda: file.write(b'x')",
     *(
@@ -254,18 +224,16 @@ def test_output_that_cannot_reach_the_parent_fails(run_script):
         "write = functools.partial(file.write, record)"
         for mode in ("w", "wb")
     ),
-    "file = sqlite3.connect(''); file.executescript('attach out as a; create table a.t(n)');"
-    + SQLITE_WRITE,
     "file = type('Writer', (), dict.fromkeys(['write', 'flush', 'close']))();"
     "file.output, file.data, file.offset = open('out', 'wb'), bytearray(9), 0;"
     "write = lambda: setattr(file, 'offset', file.offset + 1)",
     "import h5py; data = h5py.File('out', 'w').create_dataset('a', (9,));"
     "write = lambda: data.__setitem__(0, 1)",
     "import zstandard; file = zstandard.open('out', 'wb'); write = lambda: file.write(b'x')",
-], ids="stdio tarfile zipfile sqlite subclass sam bam attached offset hdf5 zstandard".split())
+], ids="stdio tarfile zipfile subclass sam bam offset hdf5 zstandard".split())
 def test_write_into_the_buffer_of_a_library_fails(run_script, setup):
     run_script(f"""
-        import ctypes, io, pysam, sqlite3, tarfile, zipfile
+        import ctypes, io, pysam, tarfile, zipfile
         libc = ctypes.CDLL(None)
         {setup}
         write()
@@ -498,18 +466,17 @@ def test_untouched_shared_memory_stays_unallocated(run_script):
 
 def test_changes_beside_an_output_are_not_taken_for_writes(run_script):
     run_script("""
-        import ctypes, sqlite3
+        import ctypes
         class Annotator:
             write = flush = close = None
-        annotator, libc, database = Annotator(), ctypes.CDLL(None), sqlite3.connect("database")
+        annotator, libc = Annotator(), ctypes.CDLL(None)
         annotator.output, annotator.count = open("annotations", "w"), 0
         libc.fopen.restype = ctypes.c_void_p
         libc.fputs(b"header", ctypes.c_void_p(libc.fopen(b"output", b"w")))
         def change_state(_):
             annotator.count += 1
             libc.fflush(None)
-            database.execute("create temp table t(n)")
-            return database.execute("insert into t values (1)").rowcount
+            return annotator.count
         assert map_items(change_state, [0]) == [1]
     """)
 
@@ -532,304 +499,26 @@ def test_event_loop_with_sockets_and_subprocess_pipes(run_script):
     """)
 
 
-def test_sqlite_connection_is_readable_in_clones(run_script):
-    run_script("""
-        import sqlite3
-        database, wal_database = sqlite3.connect("database"), sqlite3.connect("wal")
-        wal_database.execute("pragma journal_mode=wal")
-        for connection in (database, wal_database):
-            connection.executescript("create table t(n); insert into t values (7)")
-        execute_query = lambda query: database.execute(query).fetchall()
-        assert map_items(execute_query, ["select n from t"]) == [[(7,)]]
-        with raises(sqlite3.OperationalError):
-            map_items(database.executescript, ["insert into t values (8)"])
-        assert execute_query("select n from t") == [(7,)]
-    """)
-
-
-def test_items_leave_an_open_sqlite_transaction_intact(run_script):
-    run_script("""
-        import sqlite3
-        for script, schema in [("", "main"), ("attach attached as a", "a")]:
-            database = sqlite3.connect("" if script else "database")
-            database.executescript(f"{script}; create table {schema}.t(n)")
-            database.executemany("insert into t values (?)", [("A" * 200,)] * 30_000)
-            execute_query = lambda query: database.execute(query).fetchall()
-            assert map_items(execute_query, ["select count(*) from t"]) == [[(30_000,)]]
-            writes = ["insert into t values (1)", f"create table {schema}.u(n)", "update t set n=1"]
-            for query in (*writes, "commit", "rollback"):
-                with raises((sqlite3.DatabaseError, OSError)):
-                    map_items(execute_query, [query])
-            with raises(OSError, match="cannot write to the parent's file"):
-                map_items(lambda _: database.close(), [0])
-            database.set_authorizer(lambda action, *_: 2 * (action == sqlite3.SQLITE_READ))
-            assert map_items(execute_query, ["select n from t limit 1"]) == [[(None,)]]
-            database.commit()
-            assert execute_query("select count(*) from t") == [(30_000,)]
-    """)
-
-
-@pytest.mark.parametrize("last_statement", ["database.close()", "1 / 0"])
-def test_read_after_the_rollback_of_an_sqlite_transaction_fails(run_script, last_statement):
+@pytest.mark.parametrize("name", ["map", "imap"])
+def test_initializer_runs_once_in_each_process_after_the_fork_hooks(run_script, name):
     run_script(f"""
-        import contextlib, sqlite3
-        database = sqlite3.connect("database")
-        database.execute("create table t(n, padding)")
-        database.executemany("insert into t values (1, ?)", [("x" * 200,)] * 30_000)
-        database.commit()
-        database.execute("update t set n = 2")
-        def read_sum(index):
-            if index == 1001:
-                {last_statement}
-            elif index == 1000:
-                with contextlib.suppress(sqlite3.Error):
-                    database.rollback()
-                return database.execute("select sum(n) from t").fetchone()
-        with raises(OSError, match="cannot write to the parent's file"):
-            for value in flockfork.imap(read_sum, range(2048), 1):  # Both are in one task.
-                assert value is None
+        events = []
+        os.register_at_fork(after_in_child=events.clear)
+        values = flockfork.{name}(
+            lambda _: list(events), range(50), 2, timeout=60, queue_timeout=60,
+            initializer=lambda *arguments: events.append(arguments), initargs=(1, 2))
+        assert list(values) == [[(1, 2)]] * 50 and events == []
     """)
 
 
-@pytest.mark.parametrize("is_busy", [False, True], ids=["idle", "busy"])
-def test_own_sqlite_connection_reads_a_restarted_wal(run_script, is_busy):
-    run_script(SQLITE_TABLES.format(mode="wal") + f"""
-        database.execute("update settings set value = 'new'")
-        if {is_busy}:  # An absent thread holds the mutex of the connection.
-            has_started, is_released = threading.Event(), threading.Event()
-            database.create_function("block", 0, lambda: has_started.set() or is_released.wait())
-            thread = threading.Thread(target=database.execute, args=["select block()"], daemon=True)
-            thread.start()
-            has_started.wait()
-        def read_settings():
-            own_value = read_setting(sqlite3.connect("database"))
-            return own_value, "new" if {is_busy} else read_setting(database)
-        with start_item(read_settings) as values:
-            if {is_busy}:
-                is_released.set()
-                thread.join()
-            restart_wal(database)
-        assert next(values) == ("new", "new")
-    """)
-
-
-@pytest.mark.parametrize("has_wal_index", [False, True])
-def test_sqlite_connection_without_an_open_wal_detects_a_change(run_script, has_wal_index):
-    run_script(SQLITE_TABLES.format(mode="wal") + f"""
-        database.execute("update settings set value = 'new'")
-        if not {has_wal_index}:
-            database.close()
-        unused = sqlite3.connect("database", isolation_level=None)
-        assert map_items(read_setting, [unused] * 4) == ["new"] * 4
-        with (
-            start_item(lambda: read_setting(unused)) as inherited_values,
-            start_item(lambda: read_setting(sqlite3.connect("database"))) as own_values,
-        ):
-            unused.execute("update settings set value = 'newest'")
-            restart_wal(unused)
-        assert next(own_values) == "newest"
-        with raises(OSError, match="has changed since the call"):
-            next(inherited_values)
-    """)
-
-
-def test_sqlite_connection_without_a_lock_reads_no_later_commit(run_script):
-    run_script(SQLITE_TABLES.format(mode="wal") + """
-        database.close()
-        immutable = sqlite3.connect("file:database?immutable=1", uri=True)
-        unused = sqlite3.connect("database")
-        with (
-            start_item(lambda: read_setting(immutable)) as immutable_values,
-            start_item(lambda: read_setting(unused)) as unused_values,
-        ):
-            unused.executescript("pragma journal_mode=delete; update settings set value = 'new'")
-        for values in (immutable_values, unused_values):
-            try:
-                assert next(values) == "old"
-            except OSError as error:
-                assert "has changed since the call" in str(error)
-    """)
-
-
-def test_commit_of_an_item_survives_a_read_through_a_connection_without_an_open_wal(run_script):
-    run_script(SQLITE_TABLES.format(mode="wal") + """
-        database.close()
-        unused = sqlite3.connect("database")
-        def wait_for_file(path):
-            while not os.path.exists(path):
-                time.sleep(0.01)
-        def commit_value(value):
-            own = sqlite3.connect("database", isolation_level=None)
-            assert read_setting(unused) == read_setting(own) == "old"
-            open("connected", "w").close()
-            wait_for_file("closed")
-            own.execute("update settings set value = ?", [value])
-        values = flockfork.imap(commit_value, ["new"], 1, queue_timeout=60, timeout=60)
-        wait_for_file("connected")
-        with contextlib.closing(sqlite3.connect("database")) as reader:
-            read_setting(reader)  # The last connection to close deletes the WAL.
-        open("closed", "w").close()
-        assert list(values) == [None] and read_setting(sqlite3.connect("database")) == "new"
-    """)
-
-
-@pytest.mark.parametrize("mode", ["delete", "wal"])
-def test_sqlite_connection_is_readable_if_its_path_names_a_copy(run_script, mode):
-    run_script(SQLITE_TABLES.format(mode=mode) + f"""
-        database.close()
-        database = sqlite3.connect("file:database?mode={"ro" if mode == "wal" else "rw"}", uri=True)
-        time.sleep(0.05)  # The copy gets a later modification time.
-        os.system("cp database copy && mv copy database")
-        assert map_items(lambda _: read_setting(database), [0]) == ["old"]
-    """)
-
-
-@pytest.mark.parametrize("mode", ["delete", "truncate", "persist"])
-def test_sqlite_connection_ignores_the_journal_of_a_later_transaction(run_script, mode):
-    run_script(SQLITE_TABLES.format(mode=mode) + """
-        with start_item(lambda: read_setting(database)) as values:
-            database.executescript("pragma synchronous=off; begin; update settings set value = 1")
-        assert next(values) == "old"
-        database.commit()
-        assert read_setting(database) == 1
-    """)
-
-
-def test_own_sqlite_connection_takes_its_own_lock(run_script):
-    run_script(SQLITE_TABLES.format(mode="delete") + """
-        cursor = database.execute("select * from settings, sqlite_master")
-        with start_item(lambda: read_setting(sqlite3.connect("database", timeout=0))) as values:
-            cursor.close()
-            database.execute("begin exclusive")
-        with raises(sqlite3.OperationalError, match="locked"):
-            next(values)
-    """)
-
-
-def test_sqlite_connection_does_not_read_a_partial_transaction(run_script):
-    run_script(SQLITE_TABLES.format(mode="delete") + """
-        def crash_in_transaction():
-            writer = sqlite3.connect("database")
-            writer.execute("update settings set value = 'uncommitted'")
-            writer.executemany("insert into progress values (?)", [("x" * 200,)] * 30_000)
-            os._exit(0)
-        process = multiprocessing.get_context("fork").Process(target=crash_in_transaction)
-        process.start()
-        process.join()
-        with raises(sqlite3.OperationalError):
-            map_items(read_setting, [database])
-        with start_item(lambda: read_setting(database)) as values:
-            assert read_setting(database) == "old" and not os.path.exists("database-journal")
-        with raises(sqlite3.OperationalError):
-            next(values)
-        assert map_items(read_setting, [database]) == ["old"]
-    """)
-
-
-def test_sqlite_connection_does_not_read_a_write_during_the_capture(run_script):
-    run_script(SQLITE_TABLES.format(mode="delete") + """
-        import subprocess
-        from flockfork._inherited_files import InheritedFiles
-        find_native_buffers = InheritedFiles.find_native_buffers
-        def write_before_capture(files):  # The last step of the captured child.
-            find_native_buffers(files)
-            subprocess.run([sys.executable, "-c", '''if True:
-                import os, sqlite3
-                writer = sqlite3.connect("database")
-                writer.execute("update settings set value = 'uncommitted'")
-                writer.executemany("insert into progress values (?)", [("x" * 200,)] * 30_000)
-                os._exit(0)'''], check=True)
-        InheritedFiles.find_native_buffers = write_before_capture
-        with start_item(lambda: read_setting(database)) as values:
-            assert os.path.exists("database-journal") and read_setting(database) == "old"
-        with raises(sqlite3.OperationalError):
-            next(values)
-    """)
-
-
-def test_sqlite_connection_reads_no_torn_rows_beside_a_writer(run_script):
+def test_exception_of_the_initializer_is_raised_and_no_item_runs(run_script):
     run_script("""
-        import contextlib, sqlite3, subprocess
-        database = sqlite3.connect("database")
-        database.execute("create table t(n, padding)")
-        database.executemany("insert into t values (1, ?)", [("x" * 200,)] * 3000)
-        database.commit()
-        def count_values(_):
-            return database.execute("select count(distinct n) from t").fetchone()[0]
-        writer = subprocess.Popen([sys.executable, "-c", '''if True:
-            import sqlite3, time
-            database = sqlite3.connect("database")
-            database.executescript("pragma cache_size=5; pragma synchronous=off")
-            while True:
-                database.execute("update t set n = n + 1")
-                time.sleep(0.02)
-                database.commit()
-                time.sleep(0.03)'''])
-        try:
-            for _ in range(60):
-                with contextlib.suppress(sqlite3.OperationalError, flockfork.UnsupportedStateError):
-                    assert map_items(count_values, [0]) == [1]
-            assert writer.poll() is None
-        finally:
-            writer.kill()
-            writer.wait()
-        assert count_values(0) == 1 and map_items(count_values, [0]) == [1]
-    """)
-
-
-def test_nested_map_reads_the_sqlite_database_of_the_first_fork(run_script):
-    run_script(SQLITE_TABLES.format(mode="delete") + """
-        with start_item(lambda: map_items(read_setting, [database])) as values:
-            database.executescript("pragma synchronous=off; begin; update settings set value = 1")
-        assert next(values) == ["old"]
-    """)
-
-
-@pytest.mark.parametrize("schema", ["main", "attached"])
-@pytest.mark.parametrize("statement", ["insert into {}.t values (3)", "select * from {}.t"])
-def test_items_leave_the_dotfile_lock_of_sqlite_intact(run_script, schema, statement):
-    run_script(f"""
-        import contextlib, sqlite3
-        database = sqlite3.connect("file:main?vfs=unix-dotfile", uri=True)
-        database.execute("attach 'file:attached?vfs=unix-dotfile' as attached")
-        database.execute("create table {schema}.t as values (1), (2)")
-        def read_first_row(_):
-            return database.execute("select * from {schema}.t").fetchone()
-        assert map_items(read_first_row, [0]) == [(1,)] and not os.path.exists("{schema}.lock")
-        cursor = database.execute({statement.format(schema)!r})
-        assert map_items(read_first_row, [0]) == [(1,)]
-        def release_lock(method):
-            cursor.close()
-            method()
-        for method in (database.rollback, database.close):
-            with contextlib.suppress(OSError):  # A task that ends a write transaction fails.
-                map_items(release_lock, [method])
-            assert os.path.isdir("{schema}.lock")
-        cursor.close()
-        database.commit()
-        assert not os.path.exists("{schema}.lock")
-    """)
-
-
-def test_threads_can_commit_beside_an_open_sqlite_transaction(run_script):
-    run_script("""
-        import concurrent.futures, signal, sqlite3, tempfile
-        database = sqlite3.connect("database")
-        database.execute("create table t(n)")
-        database.execute("insert into t values (1)")
-        def insert_rows(_):
-            signal.alarm(30)  # Ends a deadlock.
-            path = tempfile.mkdtemp(dir=".") + "/cache"
-            cache = sqlite3.connect(path, check_same_thread=False, isolation_level=None)
-            cache.executescript("pragma synchronous=off; create table t(n)")
-            def run_thread(index):
-                for value in range(100):
-                    cache.execute(f"insert into t values (?) -- {index}", (value,))
-            with concurrent.futures.ThreadPoolExecutor(3) as executor:
-                list(executor.map(run_thread, range(3)))
-            signal.alarm(0)
-            return cache.execute("select count(*) from t").fetchone()[0]
-        assert map_items(insert_rows, [0], max_attempts=1) == [300]
+        with raises(ValueError, match="invalid literal") as failure:
+            map_items(os.mkdir, list("abcdef"), initializer=int, initargs=["text"])
+        assert "the initializer failed in a clone" in str(failure.value.__cause__)
+        assert os.listdir() == []
+        with raises(TypeError, match="initializer=1 must be callable"):
+            map_items(abs, [0], initializer=1)
     """)
 
 
@@ -873,51 +562,39 @@ def test_partly_read_files_continue_at_their_positions(run_script):
     """)
 
 
-def test_offset_that_the_parent_moves_during_the_capture_needs_a_seek(run_script):
-    run_script("""
-        import pathlib
-        pathlib.Path("input").write_bytes(b"a" * 8192 + b"b" * 99999)
-        file = open("input", "rb", buffering=8192)
-        file.peek()
-        def wait_for_moved_offset():
-            while file.raw.tell() == 8192:
-                time.sleep(0.01)
-        def read_from_start(size):
-            with raises(OSError, match="Invalid argument"):
-                file.read(size)
-            return file.seek(0), file.read(size)
-        start_thread(threading.Event().wait)
-        os.register_at_fork(
-            after_in_parent=lambda: file.raw.read(8192), after_in_child=wait_for_moved_offset)
-        assert map_items(read_from_start, [1]) == [(0, b"a")]
-    """)
-
-
-@pytest.mark.parametrize("mode, buffering", [("rb", 0), ("rb", -1), ("r+b", 0), ("r+b", -1)])
-def test_offset_that_the_parent_moves_is_not_reported(run_script, mode, buffering):
+@pytest.mark.parametrize(
+    "mode, buffering", [("rb", 0), ("rb", -1), ("r", -1), ("r+b", 0), ("r+b", -1), ("r+", -1)]
+)
+def test_file_whose_offset_the_parent_moves_fails_every_use(run_script, mode, buffering):
     run_script(f"""
-        import numpy, pathlib
+        import numpy, pathlib, subprocess
         pathlib.Path("input").write_bytes(b"abc" * 99999)
         file = open("input", {mode!r}, {buffering})
+        fd, write = file.fileno(), file.write
+        if hasattr(file, "peek"):
+            file.peek()
+        initial_offset, parent_pid = os.lseek(fd, 0, os.SEEK_CUR), os.getpid()
         def wait_for_moved_offset():
-            while os.lseek(file.fileno(), 0, os.SEEK_CUR) == 0:
+            while os.getppid() == parent_pid and os.lseek(fd, 0, os.SEEK_CUR) == initial_offset:
                 time.sleep(0.01)
-        def use_unknown_offset(_):
-            for call in (file.tell, lambda: file.seek(-100000, os.SEEK_CUR)):
-                with raises(OSError, match="moved the offset"):
+        def use_file(is_nested):
+            for call in (file.tell, file.fileno, lambda: file.read(1), lambda: file.seek(0)):
+                with raises(OSError, match="moved the offset.*initializer"):
                     call()
-            with raises(OSError):
-                numpy.fromfile(file, numpy.uint8, 2)
-            return os.fstat(file.fileno()).st_size, os.pread(file.fileno(), 2, 1)
-        def read_after_seek(_):
-            assert (file.seek(2), file.seek(-1, os.SEEK_CUR), file.tell()) == (2, 1, 1)
-            return bytes(numpy.fromfile(file, numpy.uint8, 2))
+            for call in (
+                lambda: write(b"x" if "b" in {mode!r} else "x"),
+                lambda: numpy.fromfile(file, numpy.uint8, 2),
+                lambda: os.lseek(fd, 0, os.SEEK_CUR),
+            ):
+                with raises(OSError):
+                    call()
+            assert subprocess.run(["wc", "-c"], stdin=fd).returncode == 1
+            return is_nested or map_items(use_file, [True])[0]
         start_thread(threading.Event().wait)
         os.register_at_fork(
-            after_in_parent=lambda: os.read(file.fileno(), 1), after_in_child=wait_for_moved_offset)
-        assert map_items(use_unknown_offset, [0]) == [(3 * 99999, b"bc")]
-        os.lseek(file.fileno(), 0, os.SEEK_SET)
-        assert map_items(read_after_seek, [0]) == [b"bc"]
+            after_in_parent=lambda: os.getpid() == parent_pid and os.read(fd, 1),
+            after_in_child=wait_for_moved_offset)
+        assert map_items(use_file, [False]) == [True]
     """)
 
 

@@ -95,12 +95,34 @@ def test_remaining_items_read_a_writable_file_as_of_the_call(run_script):
         def read_files():
             with raises(OSError):
                 file.write(b"x")
-            text = os.pread(file.fileno(), 9, file.tell())
-            return text, database.execute("SELECT value FROM lines").fetchall()
+            with raises(sqlite3.ProgrammingError):
+                database.execute("SELECT value FROM lines")
+            return os.pread(file.fileno(), 9, file.tell())
         def change_files():
             file.write(b"new")
             database.execute("UPDATE lines SET value = 2")
-        assert map_across_restart(read_files, change_files) == [(b"ld", [(1,)])] * 2
+        assert map_across_restart(read_files, change_files) == [b"ld"] * 2
+    """)
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_file_with_a_moved_offset_fails_in_later_forks(run_script, is_mapped):
+    run_script(f"""
+        import mmap
+        pathlib.Path("input").write_text("record")
+        fd, parent_pid = os.open("input", os.O_RDONLY), os.getpid()
+        memory = {is_mapped} and mmap.mmap(fd, 0, access=mmap.ACCESS_COPY)
+        def wait_for_moved_offset():
+            while os.getppid() == parent_pid and os.lseek(fd, 0, os.SEEK_CUR) == 0:
+                time.sleep(0.01)
+        def read_record():
+            with raises(OSError):
+                os.read(fd, 6)
+        # The first hook stands for another thread.
+        os.register_at_fork(
+            after_in_parent=lambda: os.getpid() == parent_pid and os.read(fd, 3),
+            after_in_child=wait_for_moved_offset)
+        assert map_across_restart(read_record, lambda: None) == [None] * 2
     """)
 
 

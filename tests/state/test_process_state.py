@@ -229,7 +229,7 @@ def test_child_never_reads_zeros_after_an_overtaking_event(shared_pool, tmp_path
     assert reason == "" or "while another called fork(2)" in reason
 
 
-@pytest.mark.parametrize("report", ["result", "message", "exit"])
+@pytest.mark.parametrize("report", ["result", "message", "exit", "late_output"])
 def test_later_write_to_a_reopened_file_never_counts(shared_pool, tmp_path, report):
     reason = run_program(shared_pool, tmp_path, "reopened_file", report).strip()
     assert reason == "" or re.search(r"/input, .* changed after the fork", reason)
@@ -265,6 +265,11 @@ def test_write_that_a_remote_file_system_hides_is_never_read(create_pool, tmp_pa
 
 def test_fuse_mount_of_a_user_namespace_is_copied(shared_pool, tmp_path):
     run_program(shared_pool, tmp_path, "remote_files", "user_namespace")
+
+
+def test_write_without_a_timestamp_reaches_a_clone_as_it_does_a_child(create_pool, tmp_path):
+    pool = create_pool(3, settings=ON_DEMAND_SETTINGS)
+    run_program(pool, tmp_path, "remote_files", "large_file")
 
 
 def test_unlinked_remote_file_is_still_served(create_pool, tmp_path):

@@ -198,7 +198,8 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   }
   if (initial_parent_offsets_.has_value() &&
       HasParentMovedOffset(file, *initial_parent_offsets_, current_parent_offsets_)) {
-    description.set_offset(kUnknownFileOffset);
+    description.set_endpoint(OpenFile::REVOKED_FILE);
+    return absl::OkStatus();
   }
   if (index.has_value()) {
     description.set_memory_file_index(*index);
@@ -219,7 +220,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
       source_file->IsVolatile() || (source_file->MayHaveRemoteWriter() && !trusts_file_timestamps_);
   OpenFile::RegularFile& regular_file = *description.mutable_regular_file();
   regular_file.set_path(file.path);
-  regular_file.set_is_always_served(is_volatile || description.offset() == kUnknownFileOffset ||
+  regular_file.set_is_always_served(is_volatile ||
                                     GetFileSystemKind(file.fd.Get()) == FileSystemKind::kInMemory);
   FF_ASSIGN_OR_RETURN(*regular_file.mutable_identity(), GetFileIdentity(file.fd.Get()));
   regular_file.set_modification_time_ns(ToNanoseconds(file.status.st_mtim));
@@ -284,7 +285,9 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     description.set_endpoint(OpenFile::FORK_CONNECTION);
   } else if (channel_ends_.contains(&file)) {
     *description.mutable_channel_end() = channel_ends_.at(&file);
-  } else if (IsDaemonConnection(file) || IsHandleOfLocalObject(file)) {
+  } else if (IsHandleOfLocalObject(file)) {
+    description.set_endpoint(OpenFile::REVOKED_FILE);
+  } else if (IsDaemonConnection(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
   } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file) ||
              (parent_pid_ != 0 && IsThreadProcFile(file))) {

@@ -8,11 +8,6 @@
 
 namespace flockfork {
 
-// Replaces an offset that may be of a later instant than memory. The kernel fails each read at this
-// offset with EINVAL, while pread(2), mmap(2) and reads after an absolute seek work. Served files
-// and memory files accept it, and those of ext4 do not.
-inline constexpr uint64_t kUnknownFileOffset = INT64_MAX;
-
 // By descriptor and inode number.
 using FileOffsets = std::map<std::pair<int, uint64_t>, uint64_t>;
 

@@ -1,5 +1,5 @@
-/* With FF_FORK_CALLING_THREAD and FF_FORK_DETACH_DESCRIPTORS, a threaded parent is not paused. A
- * clone cannot read at an offset that the parent has moved during the capture. */
+/* With FF_FORK_CALLING_THREAD and FF_FORK_DETACH_DESCRIPTORS, a threaded parent is not paused. In a
+ * clone, all I/O fails on a file whose offset the parent has moved during the capture. */
 #include "state.h"
 
 enum { kOffset = 10, kSeed = 1 };
@@ -40,13 +40,21 @@ static void expect_read_at_offset(int fd, size_t offset) {
 static void verify_offsets(void) {
   expect_read_at_offset(unmoved_fd, kOffset);
   expect_read_at_offset(reopened_fd, kOffset + 1);
+}
+
+static void verify_moved_files(bool is_nested_clone) {
+  (void)is_nested_clone;
   const int fds[] = {moved_fd, rewound_fd, closed_fd, new_fd};
   for (size_t index = 0; index < sizeof fds / sizeof *fds; ++index) {
     unsigned char byte = 0;
-    EXPECT(read(fds[index], &byte, 1) == -1 && errno == EINVAL);
-    EXPECT(pread(fds[index], &byte, 1, 2) == 1 && byte == get_pattern_byte(2, kSeed));
-    EXPECT(lseek(fds[index], 3, SEEK_SET) == 3);
-    expect_read_at_offset(fds[index], 3);
+    EXPECT(read(fds[index], &byte, 1) == -1 && errno == EBADF);
+    EXPECT(pread(fds[index], &byte, 1, 2) == -1 && errno == EBADF);
+    EXPECT(lseek(fds[index], 0, SEEK_CUR) == -1 && errno == EBADF);
+    EXPECT(lseek(fds[index], 3, SEEK_SET) == -1 && errno == EBADF);
+    EXPECT(mmap(NULL, kPageSize, PROT_READ, MAP_PRIVATE, fds[index], 0) == MAP_FAILED);
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fds[index]);
+    EXPECT(open(path, O_RDONLY) == -1);
   }
 }
 
@@ -70,5 +78,6 @@ int main(void) {
     expect_clones_succeed(cluster);
   } else {
     verify_offsets();
+    fork_and_verify(verify_moved_files);
   }
 }

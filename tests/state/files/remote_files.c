@@ -1,6 +1,7 @@
 /* Maps or opens a file of a FUSE file system, which stands in for any that has a server.
  * "hidden_write": a write after the fork that sets no timestamp never reaches the clone.
  * "open_file": the same for a file that is open and has just changed.
+ * "large_file": above the size that is hashed, it reaches a clone as it does a fork(2) child.
  * "unlinked_file": an unlink on the server, which sets the change time, is harmless.
  * "user_namespace": the mount belongs to a user namespace, so the daemon cannot stat its files.
  * "stalled_mutex": ff_fork returns although a held robust mutex lies in a page that cannot be read.
@@ -19,13 +20,14 @@ static char* contents;
 static char* mapping;
 static int fd;
 static time_t change_time;
+static off_t file_size = kSize;
 
 static int get_attributes(const char* path, struct stat* status, struct fuse_file_info* file) {
   (void)file;
   status->st_mode = strcmp(path, "/") == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
   const bool is_unlinked = access("unlinked", F_OK) == 0;
   status->st_nlink = is_unlinked && S_ISREG(status->st_mode) ? 0 : 1;
-  status->st_size = kSize;
+  status->st_size = file_size;
   status->st_ctime = is_unlinked ? change_time + 1 : change_time;
   return 0;
 }
@@ -67,7 +69,7 @@ static pid_t start_server(char* option) {
   const pid_t pid = fork();
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    contents = map_memory(kSize, MAP_PRIVATE, -1);
+    contents = map_memory((size_t)file_size, MAP_PRIVATE, -1);
     fill_pattern(contents, kSize, 1);
     _exit(fuse_loop(server));
   }
@@ -90,6 +92,29 @@ static void verify_mapping_and_descriptor(void) {
   verify_mapping();
   verify_descriptor();
   EXPECT(lseek(fd, 0, SEEK_END) == kSize);
+}
+
+static void verify_later_write(void) {
+  while (access("written", F_OK) != 0) usleep(10000);
+  unsigned char byte = 0;
+  EXPECT(pread(fd, &byte, 1, file_size / 2) == 1 && byte == 'x');
+}
+
+static void write_large_file(void) {
+  EXPECT(pwrite(open("mount/data", O_WRONLY), "x", 1, file_size / 2) == 1);
+  EXPECT(mkdir("written", 0755) == 0);
+}
+
+static void fork_and_write_large_file(void) {
+  const pid_t child_pid = fork();
+  if (child_pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    verify_later_write();
+    _exit(0);
+  }
+  fork_change_and_verify(write_large_file, verify_later_write);
+  int status = 0;
+  EXPECT(waitpid(child_pid, &status, 0) == child_pid && status == 0);
 }
 
 static void fork_and_unlink(void) {
@@ -120,6 +145,7 @@ static void fork_with_unreadable_mutex(void) {
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   if (strcmp(arguments[1], "open_file") == 0) change_time = time(NULL) - 3;
+  if (strcmp(arguments[1], "large_file") == 0) file_size = (off_t)300 * kMebibyte;
   const bool has_user_namespace = strcmp(arguments[1], "user_namespace") == 0;
   if (has_user_namespace) enter_user_namespace();
   const pid_t server_pid = start_server(has_user_namespace ? "-oallow_other" : NULL);
@@ -133,6 +159,8 @@ int main(int argument_count, char** arguments) {
     fork_change_and_verify(write_through_mapping, verify_mapping_and_descriptor);
   } else if (strcmp(arguments[1], "open_file") == 0) {
     fork_change_and_verify(write_through_mapping, verify_descriptor);
+  } else if (strcmp(arguments[1], "large_file") == 0) {
+    fork_and_write_large_file();
   } else if (strcmp(arguments[1], "unlinked_file") == 0) {
     fork_and_unlink();
   } else if (strcmp(arguments[1], "stalled_mutex") == 0) {
