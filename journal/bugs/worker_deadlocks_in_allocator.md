@@ -15,3 +15,5 @@ run on the old code.
 
 **Later check.** In a build of 79365b7 with the fix disabled, a run of the tests that had not run on
 the old code failed.
+
+**Later.** The suspension and its test went when the worker became [a program of its own](../worker-executable.md).
