@@ -6,8 +6,8 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
-#include "cluster/launch/fork_launch.h"
 #include "cluster/launch/fork_record.h"
+#include "cluster/launch/guest_fork.h"
 #include "cluster/resources/call_cpu_charge.h"
 #include "daemon/fork_check.h"
 #include "daemon/parent_recovery.h"
@@ -151,17 +151,18 @@ class GuestSession {
   absl::Status ServeFork() {
     FF_ASSIGN_OR_RETURN(ForkRequest request, connection_.ReceiveForkRequest());
     const guest_protocol::ForkArguments arguments = request.arguments;
-    ForkLaunch launch(context_, table_, guest_, std::move(request));
-    FF_RETURN_IF_ERROR(SendGrant({.fork_id = launch.GetForkId()}));
+    GuestFork guest_fork(context_, table_, guest_, std::move(request));
+    FF_RETURN_IF_ERROR(SendGrant({.fork_id = guest_fork.GetForkId()}));
     const auto return_to_parent = [&](const MemberIdentity& parent) {
       if (arguments.task_queue_id != 0 && context_.this_host.name() == arguments.task_host_name) {
         tasks_.AttachFork(arguments.task_queue_id, parent.fork_id, guest_.uid);
       }
       SendGrant(parent).IgnoreError();
     };
-    launch.LaunchFork({connection_.GetFd(), limit_.is_abandoned,
-                       [this] { return connection_.SendReply(); }, return_to_parent,
-                       [this](const absl::Status& error) { connection_.SendError(error); }});
+    guest_fork.CaptureAndLaunch(
+        connection_.GetFd(),
+        {limit_.is_abandoned, [this] { return connection_.SendReply(); }, return_to_parent,
+         [this](const absl::Status& error) { connection_.SendError(error); }});
     return absl::OkStatus();
   }
 

@@ -2,35 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-#include <thread>
-
 #include "base/random.h"
 #include "base/status.h"
 #include "base/thread_start.h"
-#include "checkpoint/delta/page_origins.h"
-#include "checkpoint/threads/parent_pause.h"
 #include "cluster/guest_error.h"
+#include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/fork_record.h"
-#include "cluster/launch/nested_capture.h"
-#include "cluster/launch/parent_history.h"
+#include "cluster/launch/grant_waiter.h"
+#include "cluster/launch/launch_record_writer.h"
+#include "cluster/launch/monitored_page_source.h"
+#include "cluster/launch/task_source_probe.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
-#include "process/platform.h"
-#include "store/host_directory.h"
-#include "store/host_registry.h"
-#include "store/store_quota.h"
 
 namespace flockfork {
 namespace {
-
-constexpr Duration kAbortTimeout = 1s;
-
-template <size_t kSize>
-std::string GenerateRandomBytes() {
-  const auto bytes = GenerateRandom<std::array<char, kSize>>();
-  return {bytes.begin(), bytes.end()};
-}
 
 // Returns the size of the pages that equal those of the previous generation.
 uint64_t CountUnchangedBytes(const proto::ImageDelta& delta) {
@@ -40,70 +26,61 @@ uint64_t CountUnchangedBytes(const proto::ImageDelta& delta) {
   return page_count * kPageSize;
 }
 
-absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context,
-                                                 const guest_protocol::ForkArguments& arguments,
-                                                 TimePoint deadline) {
-  proto::TaskSource source;
-  source.set_queue_id(arguments.task_queue_id);
-  *source.mutable_host() = context.this_host;
-  const std::string host_name = arguments.task_host_name;
-  if (source.queue_id() != 0 && host_name != context.this_host.name()) {
-    // A healthy host is briefly down after its lease has expired, as when etcd's leader stalls.
-    constexpr Duration kRetryInterval = 50ms;
-    absl::StatusOr<proto::HostReference> host = context.hosts.FindLiveHost(host_name, deadline);
-    while (absl::IsUnavailable(host.status()) && Clock::now() + kRetryInterval < deadline) {
-      std::this_thread::sleep_for(kRetryInterval);
-      host = context.hosts.FindLiveHost(host_name, deadline);
-    }
-    FF_ASSIGN_OR_RETURN(*source.mutable_host(), std::move(host));
-  }
-  return source;
-}
+// RunSequence has the steps in order. The destructor returns unused reservations.
+class ForkLaunch {
+ public:
+  ForkLaunch(const ClusterContext& context, ForkTable& table, const LaunchRequest& request,
+             const LaunchCallbacks& callbacks)
+      : context_(context), table_(table), request_(request), callbacks_(callbacks) {}
 
-// Excludes a creating write that is still in flight.
-absl::Status CreateAbortedRecord(ForkStore& forks, proto::ForkRecord record,
-                                 const std::string& reason) {
-  record.set_phase(proto::ForkRecord::ABORTED);
-  record.set_abort_reason(reason);
-  record.set_finished_unix_us(GetUnixMicroseconds());
-  return forks
-      .WriteRecord(record, /*expected_revision=*/0, /*lease_id=*/0, Clock::now() + kAbortTimeout)
-      .status();
-}
+  absl::Status RunSequence(PendingImage& pending);
+  void AbortFork(const absl::Status& cause);
 
-}  // namespace
+ private:
+  const std::string& GetForkId() const { return request_.record.fork_id(); }
+  std::vector<proto::HostReference> PlaceClones();
+  void JoinFork();
+  void ReportSuccess();
+  absl::StatusOr<ForkState> StartClones(const proto::PageGroup& group);
+  absl::Status WaitForAdmission(const absl::Status& failure);
+  TimePoint GetQueueDeadline() const;
+  bool IsReservationOverdue() const;
+  absl::Status DescribeQueueTimeout() const;
+  absl::Status CheckCancellation() const;
+  absl::Status OpenImage(const proto::PageGroup& group);
+  absl::StatusOr<ForkState> CommitMembers(std::span<const proto::HostReference> hosts);
+  void StartCoordinator(ForkState state);
+  void RecordStep(const char* name);
 
-ForkLaunch::ForkLaunch(const ClusterContext& context, ForkTable& table, const GuestProcess& guest,
-                       ForkRequest request)
-    : context_(context),
-      table_(table),
-      guest_(guest),
-      request_(std::move(request)),
-      timeout_(std::chrono::milliseconds(request_.arguments.timeout_ms)),
-      deadline_(call_time_ + timeout_),
-      generation_id_(GenerateRandomBytes<sizeof GenerationSecret::id>()),
-      record_(MakeForkRecord(request_, guest, context.this_host)) {}
+  const ClusterContext& context_;
+  ForkTable& table_;
+  const LaunchRequest& request_;
+  const LaunchCallbacks& callbacks_;
+  TimePoint admission_time_ = request_.call_time;
+  TimePoint deadline_ = request_.call_time + request_.timeout;  // Of the current attempt.
 
-void ForkLaunch::LaunchFork(const GuestChannel& channel) {
-  is_abandoned_ = channel.is_abandoned;
-  const absl::Status status = RunSequence(channel);
-  if (!status.ok()) AbortFork(status, channel);
-}
+  std::string timeline_;  // The time of each completed step since the call, for the log.
+  proto::ForkRecord record_ = request_.record;
+  LaunchRecordWriter writer_{context_, record_};
+  proto::TaskSource task_source_;
+  ImageSummary summary_;
+  SharedCapturedImage captured_image_;
+  bool checks_source_ = false;  // Set once no other thread calls CheckCancellation.
+  const MonitoredPageSource* page_source_ = nullptr;  // Owned by image_.
+  std::shared_ptr<const ForkImage> image_;
+  ForkParticipant::Reference participant_;
+  std::atomic<bool> has_reported_success_ = false;
+  std::optional<GrantWaiter> grant_waiter_;
+  std::optional<TaskSourceProbe> source_probe_;
+  std::optional<CloneProvisioner> provisioner_;
+};
 
-absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
-  // 1. Capture the guest. Meanwhile, place the clones, create the record and reserve the hosts.
-  // The capture starts whatever else fails, because the guest's agent waits for it.
-  const absl::Status inspection = InspectGuest();
-  const auto capture_guest = [this, &channel] { return CaptureGuest(channel.fd); };
-  std::future<absl::StatusOr<std::unique_ptr<Snapshot>>> capture;
-  if (absl::Status status =
-          TryStartThread([&] { capture = std::async(std::launch::async, capture_guest); });
-      !status.ok()) {
-    capture_guest().IgnoreError();
-    return status;
-  }
-  FF_RETURN_IF_ERROR(inspection);
-  FF_ASSIGN_OR_RETURN(const auto preferred_hosts, PlaceClones());
+absl::Status ForkLaunch::RunSequence(PendingImage& pending) {
+  // 1. Place the clones, create the record and reserve the hosts, while the capture can still run.
+  FF_ASSIGN_OR_RETURN(summary_, std::move(pending.summary));
+  record_.set_command(summary_.command);
+  record_.set_image_bytes(summary_.memory_bytes);  // An estimate until the capture has ended.
+  const std::vector<proto::HostReference> preferred_hosts = PlaceClones();
   RecordStep("placed");
   const absl::Status placement = provisioner_->GetSelector().GetPlacementError();
   const auto reserve_hosts = [this] {
@@ -114,21 +91,26 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   std::future<absl::Status> reservation;
   FF_RETURN_IF_ERROR(
       TryStartThread([&] { reservation = std::async(std::launch::async, reserve_hosts); }));
-  const absl::Status creation = CreateRecord(preferred_hosts, placement.ok());
-  FF_ASSIGN_OR_RETURN(snapshot_, capture.get());
+  const absl::Status creation = writer_.CreateRecord(preferred_hosts, placement.ok(), deadline_);
+  FF_ASSIGN_OR_RETURN(captured_image_, pending.image.get());
+  if (const uid_t uid = captured_image_->descriptor->uid(); uid != record_.owner_uid()) {
+    return MakeGuestError(EPERM, absl::StrFormat("uid=%d cannot launch an image of uid=%d",
+                                                 record_.owner_uid(), uid));
+  }
   FF_RETURN_IF_ERROR(creation);
   FF_RETURN_IF_ERROR(placement);
-  FF_ASSIGN_OR_RETURN(task_source_, FindTaskSource(context_, request_.arguments, deadline_));
+  FF_ASSIGN_OR_RETURN(task_source_, FindTaskSource(context_, record_.task_queue_id(),
+                                                   request_.task_host_name, deadline_));
   if (record_.is_elastic()) {
-    FF_RETURN_IF_ERROR(channel.announce_commit());
-    AttachParent();
-    ReturnToParent(channel);
+    FF_RETURN_IF_ERROR(callbacks_.announce_commit());
+    JoinFork();
+    ReportSuccess();
   }
   const absl::Status reservation_status = reservation.get();
-  origins_ = snapshot_->GetOrigins();  // The reserving thread calls CheckCancellation.
+  checks_source_ = true;
   // Pages that the guest has mapped but not read are missing from the estimate.
-  const uint64_t image_bytes = CountImageBytes(snapshot_->GetDescriptor().layout());
-  record_.set_image_bytes(std::max(memory_bytes_, image_bytes));
+  const uint64_t image_bytes = CountImageBytes(captured_image_->descriptor->layout());
+  record_.set_image_bytes(std::max(summary_.memory_bytes, image_bytes));
   FF_RETURN_IF_ERROR(provisioner_->UpdateImageSize(image_bytes));
   if (!reservation_status.ok()) FF_RETURN_IF_ERROR(WaitForAdmission(reservation_status));
 
@@ -137,112 +119,39 @@ absl::Status ForkLaunch::RunSequence(const GuestChannel& channel) {
   FF_RETURN_IF_ERROR(OpenImage(group));
   RecordStep("captured");
   absl::StatusOr<ForkState> state;
-  while (!(state = StartClones(channel, group)).ok()) {
+  while (!(state = StartClones(group)).ok()) {
     FF_RETURN_IF_ERROR(WaitForAdmission(state.status()));
   }
   grant_waiter_.reset();
-  origins_.reset();
 
   // 4. Start the coordinator, whose first step releases the clones.
-  if (!has_returned_) AttachParent();
+  if (!has_reported_success_) JoinFork();
   StartCoordinator(*std::move(state));
-  if (!has_returned_) ReturnToParent(channel);
+  if (!has_reported_success_) ReportSuccess();
   return absl::OkStatus();
 }
 
-absl::Status ForkLaunch::InspectGuest() {
-  enclosing_attempt_ = table_.FindEnclosingAttempt(guest_);
-  FF_ASSIGN_OR_RETURN(const GuestSummary summary, guest_.ReadSummary());
-  FF_ASSIGN_OR_RETURN(*record_.mutable_parent_start_id(), guest_.ReadStartId());
-  record_.set_command(summary.command);
-  memory_bytes_ = summary.memory_bytes;
-  record_.set_image_bytes(memory_bytes_);  // An estimate until the capture has ended.
-  affinity_key_ = ComputeAffinityKey(guest_.uid, summary);
-  const std::shared_ptr<CloneAttempt> owning_attempt = table_.FindOwningAttempt(guest_);
-  if (owning_attempt == nullptr) return absl::OkStatus();
-  const SharedForkState enclosing_fork = owning_attempt->GetMember()->GetView().GetState();
-  return InheritCloneHosts(enclosing_fork->record.requirements(), *record_.mutable_requirements());
-}
-
-absl::StatusOr<std::unique_ptr<Snapshot>> ForkLaunch::CaptureGuest(int connection_fd) {
-  const bool captures_child = (request_.arguments.flags & guest_protocol::kCallingThread) != 0;
-  std::optional<ParentPause> parent_pause;
-  if (captures_child) {
-    parent_pause.emplace(guest_, static_cast<pid_t>(request_.arguments.calling_tid),
-                         request_.arguments.query_trampoline_address,
-                         (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0,
-                         deadline_);
-  }
-  const absl::StatusOr<GuestProcess> process =
-      captures_child ? guest_.IdentifyChild(connection_fd, deadline_) : guest_;
-  has_capture_failed_ = !process.ok();
-  FF_RETURN_IF_ERROR(process.status());
-  CaptureRequest request{.connection_fd = connection_fd,
-                         .guest = *process,
-                         .scratch_ranges = request_.scratch_ranges,
-                         .prefetch_ranges = request_.prefetch_ranges,
-                         .deadline = deadline_,
-                         .trusts_file_timestamps = context_.config.trusts_file_timestamps};
-  if (captures_child) {
-    request.parent_pid = guest_.pid;
-    request.parent_offsets = parent_pause->GetInitialOffsets();
-  }
-  request.detaches_descriptors =
-      (request_.arguments.flags & guest_protocol::kDetachDescriptors) != 0;
-  request.detaches_shared_state = request.detaches_descriptors && captures_child;
-  request.stdout_is_result = record_.stdout_is_result();
-  request.snapshot_exit_error = MakeGuestError(ECONNRESET, kSnapshotLossReason);
-  if (enclosing_attempt_ != nullptr) {
-    namespace_hold_ = enclosing_attempt_->HoldNamespace();
-    DescribeEnclosingAttempt(enclosing_attempt_, request);
-  }
-  auto snapshot = Snapshot::Capture(request);
-  absl::Status liveness = guest_.CheckIsRunning();
-  if (snapshot.ok()) liveness.Update(process->CheckIsRunning());
-  if (snapshot.ok() && parent_pause.has_value()) liveness.Update(parent_pause->ResumeThreads());
-  if (enclosing_attempt_ != nullptr) {
-    liveness.Update(enclosing_attempt_->GetProcess().VerifyInheritedState());
-  }
-  if (!liveness.ok()) snapshot = std::move(liveness);
-  has_capture_failed_ = !snapshot.ok();
-  if (snapshot.ok()) {
-    const TimePoint start_time = Clock::now();
-    delta_ = context_.parent_history.AddGeneration(guest_, generation_id_,
-                                                   (*snapshot)->GetOrigins(), deadline_);
-    delta_duration_ = Clock::now() - start_time;
-  } else if (absl::IsResourceExhausted(snapshot.status())) {
-    // The retained snapshot counts against the guest's limits.
-    context_.parent_history.RemoveParent(guest_);
-  } else if (absl::IsDeadlineExceeded(snapshot.status())) {
-    return absl::DeadlineExceededError(
-        absl::StrCat(snapshot.status().message(), "; raise timeout_ms"));
-  }
-  return snapshot;
-}
-
-absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
+std::vector<proto::HostReference> ForkLaunch::PlaceClones() {
   PlacementRequest placement = MakePlacementRequest(record_);
-  placement.affinity_key = affinity_key_;
-  placement.recent_hosts = context_.parent_history.ListRecentHosts(guest_);
-  FF_ASSIGN_OR_RETURN(placement.platform, GetGuestPlatform(guest_.pid));
+  placement.affinity_key = summary_.affinity_key;
+  placement.recent_hosts = request_.recent_hosts;
+  placement.platform = summary_.platform;
   // A drain lets running clones finish, which can include their own forks.
-  placement.is_refused_while_draining =
-      enclosing_attempt_ == nullptr &&
-      (request_.arguments.flags & guest_protocol::kIgnoreDrain) == 0;
+  placement.is_refused_while_draining = !request_.is_nested && !request_.ignores_drain;
   // The drain of a clone's own host waits for that clone.
-  const bool waits_for_draining_hosts = enclosing_attempt_ == nullptr;
+  const bool waits_for_draining_hosts = !request_.is_nested;
   provisioner_.emplace(
       context_, ProvisioningRequest{.fork_id = GetForkId(),
                                     .epoch = record_.epoch(),
-                                    .clone_count = request_.arguments.clone_count,
-                                    .min_clone_count = request_.arguments.min_clone_count,
-                                    .memory_bytes = memory_bytes_,
+                                    .clone_count = record_.max_clone_count(),
+                                    .min_clone_count = record_.min_clone_count(),
+                                    .memory_bytes = summary_.memory_bytes,
                                     .placement = std::move(placement),
                                     .deadline = deadline_,
                                     .may_queue = true,
                                     .is_elastic = record_.is_elastic(),
                                     .waits_for_draining_hosts = waits_for_draining_hosts,
-                                    .owner_uid = guest_.uid,
+                                    .owner_uid = record_.owner_uid(),
                                     .created_unix_us = record_.created_unix_us(),
                                     .is_cancelled = [this] {
                                       return !CheckCancellation().ok() || IsReservationOverdue();
@@ -250,48 +159,24 @@ absl::StatusOr<std::vector<proto::HostReference>> ForkLaunch::PlaceClones() {
   return provisioner_->PlaceClones();
 }
 
-absl::Status ForkLaunch::CreateRecord(std::span<const proto::HostReference> preferred_hosts,
-                                      bool is_placed) {
-  proto::ForkRecord record = record_;
-  if (is_placed && preferred_hosts.empty()) {
-    record.set_phase(proto::ForkRecord::QUEUED);
-    queued_lease_id_ = context_.registry.GetLeaseId();
-  }
-  for (const auto& host : preferred_hosts) record.add_preferred_host_names(host.name());
-  const absl::Status room = StoreQuota(context_.forks.GetEtcdClient()).CheckRoomForFork(deadline_);
-  if (absl::IsResourceExhausted(room)) return MakeGuestError(ENOSPC, room.message());
-  may_have_record_ = room.ok();
-  const absl::StatusOr<int64_t> revision =
-      room.ok() ? WriteRecord(record, /*expected_revision=*/0, deadline_) : room;
-  if (!revision.ok()) {
-    return MakeGuestError(
-        ETIMEDOUT,
-        absl::StrCat("recording the fork in etcd failed; check etcd with `flockfork doctor`: ",
-                     revision.status().message()));
-  }
-  record_revision_ = *revision;
-  return absl::OkStatus();
-}
-
-void ForkLaunch::AttachParent() {
+void ForkLaunch::JoinFork() {
   participant_ = table_.JoinFork(GetForkId());
-  participant_->AttachParent(guest_, GetParentIdentity(record_));
+  if (request_.parent) participant_->AttachParent(*request_.parent, GetParentIdentity(record_));
 }
 
-void ForkLaunch::ReturnToParent(const GuestChannel& channel) {
-  has_returned_ = true;
-  channel.return_to_parent(GetParentIdentity(record_));
+void ForkLaunch::ReportSuccess() {
+  has_reported_success_ = true;
+  callbacks_.report_success(GetParentIdentity(record_));
 }
 
-absl::StatusOr<ForkState> ForkLaunch::StartClones(const GuestChannel& channel,
-                                                  const proto::PageGroup& group) {
+absl::StatusOr<ForkState> ForkLaunch::StartClones(const proto::PageGroup& group) {
   // 2. Restore the clones up to their wait for an ID.
   FF_ASSIGN_OR_RETURN(const auto hosts,
-                      provisioner_->RestoreClones(*image_, group, record_revision_));
+                      provisioner_->RestoreClones(*image_, group, writer_.GetRevision()));
   RecordStep("restored");
 
   // 3. Assign the IDs, and commit the member list.
-  if (!has_returned_) FF_RETURN_IF_ERROR(channel.announce_commit());
+  if (!has_reported_success_) FF_RETURN_IF_ERROR(callbacks_.announce_commit());
   return CommitMembers(hosts);
 }
 
@@ -308,8 +193,8 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
   const TimePoint deadline = GetQueueDeadline();
   const auto check_wait = [&]() -> absl::Status {
     if (Clock::now() >= deadline) return DescribeQueueTimeout();
-    RecordQueuedPhase(std::min(deadline, GetStoreDeadline()));
-    if (source_probe_) FF_RETURN_IF_ERROR(source_probe_->CheckSource(record_revision_));
+    writer_.RecordQueuedPhase(std::min(deadline, GetStoreDeadline()));
+    if (source_probe_) FF_RETURN_IF_ERROR(source_probe_->CheckSource(writer_.GetRevision()));
     return CheckCancellation();
   };
   if (!grant_waiter_) {
@@ -319,16 +204,16 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
     spdlog::info("fork_id={} returns to the queue after failed_start_us={}: {}", GetForkId(),
                  ToMicroseconds(Clock::now() - admission_time_), failure.ToString());
   }
-  QueueRequest request = provisioner_->MakeQueueRequest(guest_.uid);
-  request.is_nested = enclosing_attempt_ != nullptr;
+  QueueRequest request = provisioner_->MakeQueueRequest(record_.owner_uid());
+  request.is_nested = request_.is_nested;
   FF_ASSIGN_OR_RETURN(proto::HostGrant grant,
                       grant_waiter_->WaitForGrant(std::move(request), deadline, check_wait));
   admission_time_ = Clock::now();
   if (record_.is_elastic()) {
     // A restore that needs longer than timeout_ms would otherwise be repeated forever.
     const int factor = 1 << std::min<size_t>(selector.CountTimedOutRounds() / 2, 6);
-    deadline_ =
-        std::clamp(deadline, admission_time_ + timeout_, admission_time_ + factor * timeout_);
+    deadline_ = std::clamp(deadline, admission_time_ + request_.timeout,
+                           admission_time_ + factor * request_.timeout);
   }
   provisioner_->StartNextRound(std::move(grant), deadline_);
   return absl::OkStatus();
@@ -337,7 +222,7 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
 TimePoint ForkLaunch::GetQueueDeadline() const {
   if (!record_.is_elastic()) return deadline_;
   if (record_.queue_timeout_ms() == 0) return TimePoint::max();
-  return call_time_ + std::chrono::milliseconds(record_.queue_timeout_ms());
+  return request_.call_time + std::chrono::milliseconds(record_.queue_timeout_ms());
 }
 
 // The wait for a host's answer counts as waiting in the queue. Even a timeout of 0 allows one try.
@@ -360,57 +245,41 @@ absl::Status ForkLaunch::DescribeQueueTimeout() const {
                       record_.min_clone_count(), SummarizeRefusals(selector.ListRefusals())));
 }
 
-// Once for each lease, because the janitor aborts a record whose coordinator key has expired.
-void ForkLaunch::RecordQueuedPhase(TimePoint deadline) {
-  const int64_t lease_id = context_.registry.GetLeaseId();
-  if (lease_id == queued_lease_id_) return;
-  proto::ForkRecord record = record_;
-  record.set_phase(proto::ForkRecord::QUEUED);
-  if (const auto revision =
-          context_.forks.WriteRecord(record, record_revision_, lease_id, deadline);
-      revision.ok()) {
-    record_revision_ = *revision;
-    queued_lease_id_ = lease_id;
-  } else if (const auto state = context_.forks.ReadFork(GetForkId(), deadline);
-             state.ok() && IsLaunching(state->record)) {
-    record_revision_ = state->record_revision;  // A write that timed out may have taken effect.
-  }
-}
-
 absl::Status ForkLaunch::CheckCancellation() const {
   // In this order, because a guest closes the connection once its call has returned.
-  if (has_capture_failed_ || (is_abandoned_() && !has_returned_))
+  if (callbacks_.is_abandoned() && !has_reported_success_)
     return absl::CancelledError("the fork was cancelled");
-  if (origins_ && origins_->HasSnapshotExited())
+  if (checks_source_ && captured_image_->is_source_lost())
     return MakeGuestError(ECONNRESET, kSnapshotLossReason);
   return grant_waiter_ ? grant_waiter_->CheckRecord() : absl::OkStatus();
 }
 
 absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
-  const proto::Descriptor& descriptor = snapshot_->GetDescriptor();
-  record_.set_pause_us(ToMicroseconds(snapshot_->GetPauseDuration()));
+  const proto::Descriptor& descriptor = *captured_image_->descriptor;
+  record_.set_pause_us(ToMicroseconds(captured_image_->pause_duration));
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
 
   proto::GenerationSpec spec;
-  spec.set_generation_id(generation_id_);
-  spec.set_generation_key(GenerateRandomBytes<sizeof GenerationSecret::key>());
+  spec.set_generation_id(captured_image_->generation_ids.AllocateId());
+  const auto key = GenerateRandom<decltype(GenerationSecret::key)>();
+  spec.set_generation_key(std::string(key.begin(), key.end()));
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
-  spec.set_owner_uid(guest_.uid);
+  spec.set_owner_uid(record_.owner_uid());
   *spec.mutable_task_source() = task_source_;
   spec.set_stdout_is_result(record_.stdout_is_result());
   // A clone that forks holds only the pages that it has fetched, and its clones may fetch more.
-  spec.set_memory_bytes(std::max(memory_bytes_, record_.image_bytes()));
-  spec.set_affinity_key(affinity_key_);
+  spec.set_memory_bytes(std::max(summary_.memory_bytes, record_.image_bytes()));
+  spec.set_affinity_key(summary_.affinity_key);
   spec.set_parent_key(DescribeActiveFork(record_).parent_key());
   *spec.mutable_requirements() = record_.requirements();
-  *spec.mutable_delta() = std::move(delta_);
+  *spec.mutable_delta() = captured_image_->delta;
   record_.set_descriptor_bytes(spec.serialized_descriptor().size());
 
-  auto page_source = std::make_shared<MonitoredPageSource>(std::move(snapshot_));
+  auto page_source = std::make_shared<MonitoredPageSource>(captured_image_->pages);
   page_source_ = page_source.get();
-  const auto has_snapshot_exited = [origins = origins_] { return origins->HasSnapshotExited(); };
-  FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, std::move(spec), group,
-                                            std::move(page_source), has_snapshot_exited));
+  FF_ASSIGN_OR_RETURN(image_,
+                      OpenForkImage(context_.pager, std::move(spec), group, std::move(page_source),
+                                    captured_image_->is_source_lost));
   return absl::OkStatus();
 }
 
@@ -420,43 +289,18 @@ absl::StatusOr<ForkState> ForkLaunch::CommitMembers(std::span<const proto::HostR
   for (const proto::HostReference& host : hosts) {
     if (provisioner_->IsRestoreRepeated(host)) record.add_repeated_restore_host_names(host.name());
   }
-  record.set_phase(proto::ForkRecord::COMMITTED);
   record.set_admitted_unix_us(record.created_unix_us() +
-                              ToMicroseconds(admission_time_ - call_time_));
-  const absl::StatusOr<int64_t> revision =
-      WriteRecord(record, record_revision_, std::max(deadline_, Clock::now() + 1s));
-  absl::StatusOr<ForkState> state =
-      revision.ok() ? MakeInitialState(record, *revision) : ResolveCommit(revision.status());
-  if (!state.ok()) return MakeGuestError(ETIMEDOUT, state.status().message());
-  record_ = std::move(record);
+                              ToMicroseconds(admission_time_ - request_.call_time));
+  FF_ASSIGN_OR_RETURN(
+      ForkState state,
+      writer_.CommitRecord(std::move(record), std::max(deadline_, Clock::now() + 1s)));
   for (const proto::HostReference& host : hosts) provisioner_->KeepReservation(host);
-  return state;
-}
-
-// Any write of the record excludes a commit that is in flight. An elastic fork then stays queued,
-// and any other is aborted.
-absl::StatusOr<ForkState> ForkLaunch::ResolveCommit(const absl::Status& failure) {
-  const std::string reason = absl::StrCat("writing the member list failed: ", failure.message());
-  absl::StatusOr<ForkState> state;
-  if (record_.is_elastic()) {
-    do {
-      state = context_.forks.UpdateRecord(GetForkId(), IsLaunching, GetStoreDeadline());
-    } while (absl::IsUnavailable(state.status()));
-    if (state.ok() && IsLaunching(state->record)) {
-      record_revision_ = state->record_revision;
-      return absl::AbortedError(reason);
-    }
-  }
-  record_.set_phase(proto::ForkRecord::ABORTED);
-  do {
-    state = ResolveFork(context_.forks, GetForkId(), reason, GetStoreDeadline());
-  } while (absl::IsUnavailable(state.status()));
   return state;
 }
 
 void ForkLaunch::StartCoordinator(ForkState state) {
   std::exchange(participant_, nullptr)
-      ->AdoptFork({std::move(state), image_, std::move(namespace_hold_), admission_time_});
+      ->AdoptFork({std::move(state), image_, captured_image_->source_hold, admission_time_});
 
   GetMetrics().forks_committed.Increment();
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
@@ -464,54 +308,53 @@ void ForkLaunch::StartCoordinator(ForkState state) {
   spdlog::info(
       "fork_id={} committed clone_count={} uid={} image_bytes={} unchanged_bytes={} delta_us={} "
       "pause_us={}{}",
-      GetForkId(), record_.clone_hosts_size(), guest_.uid, record_.image_bytes(),
-      CountUnchangedBytes(image_->spec.delta()), ToMicroseconds(delta_duration_),
+      GetForkId(), record_.clone_hosts_size(), record_.owner_uid(), record_.image_bytes(),
+      CountUnchangedBytes(image_->spec.delta()), ToMicroseconds(captured_image_->delta_duration),
       record_.pause_us(), timeline_);
 }
 
-// A lease can expire while its host is healthy. The registry then obtains another within a second.
-absl::StatusOr<int64_t> ForkLaunch::WriteRecord(const proto::ForkRecord& record,
-                                                int64_t expected_revision,
-                                                TimePoint deadline) const {
-  while (true) {
-    auto revision = context_.forks.WriteRecord(record, expected_revision,
-                                               context_.registry.GetLeaseId(), deadline);
-    if (!absl::IsFailedPrecondition(revision.status()) || Clock::now() >= deadline) return revision;
-    std::this_thread::sleep_for(50ms);
-  }
-}
-
 void ForkLaunch::RecordStep(const char* name) {
-  absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - call_time_));
+  absl::StrAppend(&timeline_, " ", name, "_us=", ToMicroseconds(Clock::now() - request_.call_time));
 }
 
-void ForkLaunch::AbortFork(const absl::Status& cause, const GuestChannel& channel) {
+void ForkLaunch::AbortFork(const absl::Status& cause) {
   GetMetrics().forks_failed.Increment();
   spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
   // No commit is possible any more, so the parent waits for the cleanup only if that ends before
   // deadline_ even when a host and etcd do not answer.
-  constexpr Duration kMaxCleanupDuration = CloneProvisioner::kCancellationTimeout + kAbortTimeout;
+  constexpr Duration kMaxCleanupDuration =
+      CloneProvisioner::kCancellationTimeout + LaunchRecordWriter::kAbortTimeout;
   const bool reports_first = Clock::now() + kMaxCleanupDuration >= deadline_;
-  if (!has_returned_ && reports_first) channel.report_failure(cause);
+  if (!has_reported_success_ && reports_first) callbacks_.report_failure(cause);
   provisioner_.reset();
   grant_waiter_.reset();
-  snapshot_.reset();
-  origins_.reset();
   image_.reset();
+  captured_image_.reset();
 
-  // Returns false while etcd is unavailable. A failed commit has resolved the record already.
-  const auto abort_record = [&, reason = std::string(cause.message())] {
-    if (!may_have_record_ || !IsLaunching(record_)) return true;
-    if (record_revision_ == 0 &&
-        absl::IsUnavailable(CreateAbortedRecord(context_.forks, record_, reason)))
-      return false;
-    return !absl::IsUnavailable(
-        ResolveFork(context_.forks, GetForkId(), reason, Clock::now() + kAbortTimeout).status());
-  };
-  bool is_aborted = record_revision_ != 0 && abort_record();
-  if (!has_returned_ && !reports_first) channel.report_failure(cause);
+  const std::string reason(cause.message());
+  bool is_aborted = writer_.GetRevision() != 0 && writer_.TryAbortRecord(reason);
+  if (!has_reported_success_ && !reports_first) callbacks_.report_failure(cause);
   // This host's lease can outlast an outage of etcd, so the janitor would not abort the record.
-  while (!is_aborted) is_aborted = abort_record();
+  while (!is_aborted) is_aborted = writer_.TryAbortRecord(reason);
+}
+
+}  // namespace
+
+void LaunchFork(const ClusterContext& context, ForkTable& table, const LaunchRequest& request,
+                const SharedCapturedImage& image, const LaunchCallbacks& callbacks) {
+  std::promise<absl::StatusOr<SharedCapturedImage>> promise;
+  promise.set_value(image);
+  LaunchFork(context, table, request, PendingImage{image->summary, promise.get_future()},
+             callbacks);
+}
+
+void LaunchFork(const ClusterContext& context, ForkTable& table, const LaunchRequest& request,
+                PendingImage pending, const LaunchCallbacks& callbacks) {
+  ForkLaunch launch(context, table, request, callbacks);
+  const absl::Status status = launch.RunSequence(pending);
+  if (status.ok()) return;
+  if (pending.image.valid()) pending.image.get().IgnoreError();
+  launch.AbortFork(status);
 }
 
 }  // namespace flockfork

@@ -12,7 +12,7 @@ namespace flockfork {
 // Thread-safe.
 class MonitoredPageSource final : public PageSource {
  public:
-  explicit MonitoredPageSource(std::unique_ptr<PageSource> source) : source_(std::move(source)) {}
+  explicit MonitoredPageSource(std::shared_ptr<PageSource> source) : source_(std::move(source)) {}
 
   absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override {
     absl::Status status = source_->ReadPages(first_page, destination);
@@ -29,7 +29,7 @@ class MonitoredPageSource final : public PageSource {
   }
 
  private:
-  const std::unique_ptr<PageSource> source_;
+  const std::shared_ptr<PageSource> source_;
   mutable absl::Mutex mutex_;
   absl::Status data_loss_ ABSL_GUARDED_BY(mutex_);
 };

@@ -1,5 +1,7 @@
 #include "cluster/launch/task_source_probe.h"
 
+#include <thread>
+
 #include "base/status.h"
 #include "cluster/member/member_rules.h"
 #include "store/host_directory.h"
@@ -12,6 +14,24 @@ constexpr Duration kCallInterval = 1s;
 constexpr Duration kHostLossTimeout = 10s;
 
 }  // namespace
+
+absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context, uint64_t queue_id,
+                                                 const std::string& host_name, TimePoint deadline) {
+  proto::TaskSource source;
+  source.set_queue_id(queue_id);
+  *source.mutable_host() = context.this_host;
+  if (source.queue_id() != 0 && host_name != context.this_host.name()) {
+    // A healthy host is briefly down after its lease has expired, as when etcd's leader stalls.
+    constexpr Duration kRetryInterval = 50ms;
+    absl::StatusOr<proto::HostReference> host = context.hosts.FindLiveHost(host_name, deadline);
+    while (absl::IsUnavailable(host.status()) && Clock::now() + kRetryInterval < deadline) {
+      std::this_thread::sleep_for(kRetryInterval);
+      host = context.hosts.FindLiveHost(host_name, deadline);
+    }
+    FF_ASSIGN_OR_RETURN(*source.mutable_host(), std::move(host));
+  }
+  return source;
+}
 
 TaskSourceProbe::TaskSourceProbe(const ClusterContext& context, const proto::ForkRecord& record,
                                  const proto::TaskSource& source)

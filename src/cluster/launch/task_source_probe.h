@@ -5,6 +5,10 @@
 
 namespace flockfork {
 
+// Looks up the host of a task queue. `host_name` is ignored if `queue_id` is 0.
+absl::StatusOr<proto::TaskSource> FindTaskSource(const ClusterContext& context, uint64_t queue_id,
+                                                 const std::string& host_name, TimePoint deadline);
+
 // Finds out whether the task queue of a queued fork still exists, on any host. Not thread-safe.
 class TaskSourceProbe {
  public:
