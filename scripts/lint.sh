@@ -39,9 +39,14 @@ run_linter mutexes scripts/check_mutexes.py \
 run_linter links scripts/check_links.py < <(list_files '.*\.md')
 run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files '.*\.py')
 run_linter mypy /usr/bin/python3 -m mypy < <(list_files '.*\.py' | grep -Ev '(^|/)test_[^/]*$')
+# clang-tidy cannot read GCC's precompiled headers. Without them it also reports missing includes.
+database_directory=$(mktemp --directory)
+trap 'rm -rf "$database_directory"' EXIT
+sed 's/ -include [^ ]*cmake_pch\.hxx//' "$build_directory/compile_commands.json" \
+  >"$database_directory/compile_commands.json" || failed_linters+=(compile_commands.json)
 # Code under experiments/ is not part of the build, so it has no compilation command.
 run_linter clang-tidy --max-args=1 --max-procs="$FLOCKFORK_JOB_COUNT" \
-  clang-tidy -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics \
+  clang-tidy -p "$database_directory" --quiet --extra-arg=-fno-caret-diagnostics \
   < <(list_files '.*\.(c|cc)' | grep -Ev '^(\./)?experiments/')
 
 if ((${#failed_linters[@]} > 0)); then

@@ -114,8 +114,11 @@ for stage in "${stages[@]}"; do
   fi
 done
 
+echo "=== dependencies: started at $SECONDS s"
 scripts/install-dependencies.sh
+echo "=== build: started at $SECONDS s"
 scripts/build.sh all
+echo "=== build: passed at $SECONDS s"
 
 # Jobs that use all cores run one at a time, and yield to the tests.
 readonly BATCH_COMMAND=(chrt --idle 0 flock build/background-job.lock)
@@ -132,13 +135,18 @@ done
 
 failed_stages=()
 for stage in "${stages[@]}"; do
-  echo "=== $stage (at $SECONDS s)"
+  echo "=== $stage: started at $SECONDS s"
   # As part of a condition, the stage would run with errexit ignored.
   set +o errexit
   (set -o errexit && "run_${stage}_stage")
   exit_status=$?
   set -o errexit
-  ((exit_status == 0)) || failed_stages+=("$stage")
+  if ((exit_status == 0)); then
+    echo "=== $stage: passed at $SECONDS s"
+  else
+    echo "=== $stage: FAILED at $SECONDS s with exit status $exit_status"
+    failed_stages+=("$stage")
+  fi
 done
 
 if ((${#failed_stages[@]} > 0)); then
