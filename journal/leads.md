@@ -66,7 +66,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | Task crashes rewrite large member records: 32 crashes per second grew etcd's database to 275 MB | Dozens of clones were not tried |
 | | Without prefetch, nested clones stalled for up to 19 s | Seen. None failed |
 | `operator` | A record with a wrong checksum in the only surviving member may stop `forks`, retention and `remove` | Not tried |
-| | A moved member that returns with its old settings advises the removal of its successor | Not tried |
+| | A moved member that returns with its old settings advises the removal of its successor | Fixed: [member_removed_with_etcdctl_adds_itself](bugs/member_removed_with_etcdctl_adds_itself.md) |
 | | `DiscardData` deletes an earlier discarded copy; `ProbeDisk` ignores write errors; `drain` exits at a failed listing | No broken promise, by reading |
 | | Retention ignores a fork that serves a nested one | Not reproduced in one run |
 | `rmemory` | An inherited `GzipFile` that another thread reads gives `EINVAL` despite `seek(0)`, or aborts the clone | Seen without a script. 0.4.0 stalled |
@@ -80,12 +80,12 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `clients`, last run | hisat2 may use a repeat index without `--repeat`; STAR's merger may drop records whose name starts with `@` | By reading. Not tried |
 | | A read of an inherited `a+` file raises a bare `Illegal seek`; `ff_read_result` on a standalone queue gives `ENOENT`, not `EPERM`; a job in the directory of `serve` renames STAR's empty output to `.stale` | Seen. Not changed |
 | `core`, last run | The kill after a standalone queue's end may overtake a slow commit of standard output; a background child's output is not checked for changed files | By reading. Not tried |
-| `operator`, last run | `drain` ignores `quarantine/`, so replacing both disks after a restore lost a quarantined result | Seen once. Not fixed; operations.md now says to copy it |
+| `operator`, last run | `drain` ignores `quarantine/`, so replacing both disks after a restore lost a quarantined result | Fixed: [drain_ignores_quarantined_results](bugs/drain_ignores_quarantined_results.md) |
 | | A very large old-format replica may outlast the 90 s of `results`; the hash check may never finish on a large database; a member that `etcdctl` removed may add itself again | By reading. Not tried |
 | `rmemory`, last run | After a daemon restart, items read from the middle of a record that another thread was reading | 2 of 7 runs for the tester, 0 of 3 for a developer. The offset of the fork instant can lie there too. Not settled |
 | `rstore`, last run | `ff_fork` aborts under Clang's ThreadSanitizer; a long copy on a host whose previous evacuation failed may still be restarted | Seen without a script; by reading |
 | `rsqlite` | On Python 3.10, `map` hangs beside threads that attach, close and vacuum SQLite databases; `vfs=unix-excl` raises `disk I/O error` | Seen twice; seen once. Not investigated |
-| `core`, final history | A new `map` job failed with "requested lease not found", about 7 s after the last TCP reset of its host, on a busy machine | Seen once. Not investigated |
+| `core`, final history | A new `map` job failed with "requested lease not found", about 7 s after the last TCP reset of its host, on a busy machine | Fixed: [expired_lease_fails_new_fork](bugs/expired_lease_fails_new_fork.md) |
 | Test suite | `test_parent_continues_while_its_daemon_is_stopped[all_threads]` timed out after 60 s on 3ed1059, under load | Seen once; 46 further runs passed. Whether the system or the test is at fault is unknown. The leader thread's new robust mutex is not ruled out |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 

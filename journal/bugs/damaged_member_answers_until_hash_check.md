@@ -38,5 +38,8 @@ results of both releases.
 
 Tests: `OnlyMemberThatAnswersCannotChangeARecordOrItsKey` and `RecordChecksumTest`. The script's former case, a changed host name, now gives an error.
 
-**Still open,** in the two cases above: a hidden key, a changed revision, and values without a checksum, such as the replica index. A checksum
-of one value cannot show that another is missing. The script now hides a key.
+**Third attempt.** A checksum of one value cannot show that another is missing. An answer now counts only if a majority confirms it, and a
+member is added only if a majority has the leader's data: [etcd-assumptions](../etcd-assumptions.md).
+
+Tests: `AnswerOfAMinorityIsNoAnswer`, `test_host_that_reaches_one_member_is_down_until_it_reaches_two` and
+`test_member_is_not_added_while_the_others_differ`.

@@ -17,9 +17,7 @@ failed, so a newer one reads each failed fork once and withdraws a pending outco
 **Cost.** One more write and one more read of etcd for each job, and a new value and field in the record. An owner that runs
 `flockfork wait` before it receives now waits also after its clones have failed; `ff_join_clones` returns as before.
 
-**Remaining.** Tasks do not need etcd. If the last one finishes while its queue cannot write, and the clones fail or the daemon ends before it can,
-the job is listed as failed: `completion_without_etcd_is_lost_with_daemon`. Covering that would keep every fork with a lost queue
-undecided for as long as its owner runs, and was not built.
+**Remainder.** Tasks do not need etcd, so that write can be lost: [completion_without_etcd_is_lost_with_daemon](completion_without_etcd_is_lost_with_daemon.md).
 
 **Tests.** `test_owner_decides_a_fork_whose_clone_fails_after_the_last_task` was seen to fail on the old code. So was
 `test_job_succeeds_although_its_host_is_cut_off_after_the_last_task`, but there only because it waits for the new value.

@@ -24,7 +24,7 @@ absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::Start(const HostContex
         ServeMetrics(options.metrics_address, options.metrics_port, options.paging_metrics));
   }
   const auto serve = [&owned = *parts](UniqueFd connection, const PeerIdentity& peer) {
-    AdminSession(owned.context, owned.options.paging_metrics, connection.Get(), peer,
+    AdminSession(owned.context, owned.options, connection.Get(), peer,
                  owned.stop_source.get_token())
         .ServeRequest();
   };

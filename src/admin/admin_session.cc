@@ -10,6 +10,7 @@
 #include "base/condition_variable.h"
 #include "base/sleep.h"
 #include "client/framing.h"
+#include "cluster/container_id.h"
 #include "cluster/member/member_rules.h"
 #include "images/parent_directory.h"
 #include "maintenance/replica_repair.h"
@@ -84,6 +85,7 @@ absl::Status AdminSession::HandleRequest() {
         request_.version(), kAdminProtocolVersion));
   }
   FF_RETURN_IF_ERROR(SendFrame(connection_fd_, proto::AdminResponse()));
+  FF_ASSIGN_OR_RETURN(container_id_, options_.read_container_id(connection_fd_, peer_));
   return RunOperation();
 }
 
@@ -132,7 +134,7 @@ absl::Status AdminSession::RunOperation() {
     case Request::CHECK_EVACUATION:
       return ChangeHost();
     case Request::READ_METRICS: {
-      const std::string text = FormatMetrics(paging_metrics_);
+      const std::string text = FormatMetrics(options_.paging_metrics);
       return SendData(std::as_bytes(std::span(text)));
     }
     case Request::SERVE_PARENT:
@@ -176,6 +178,11 @@ absl::Status AdminSession::CheckForkAccess() {
 }
 
 absl::Status AdminSession::CheckOwner(const proto::ForkRecord& record) const {
+  if (!IsVisibleInContainer(record, container_id_)) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "permission denied: fork %s does not belong to this container; run the command outside it",
+        record.fork_id()));
+  }
   if (peer_.MayAccess(record.owner_uid())) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrFormat("permission denied: fork %s belongs to uid %d; run as that user or as root",
@@ -219,7 +226,8 @@ absl::Status AdminSession::SendForks() {
   FF_ASSIGN_OR_RETURN(auto summaries, catalog.ListSummaries(GetEtcdDeadline()));
   proto::AdminResponse response;
   for (proto::ForkSummary& summary : summaries) {
-    if (!peer_.MayAccess(summary.owner_uid()) || summary.phase() == proto::ForkRecord::PREPARING ||
+    if (!peer_.MayAccess(summary.owner_uid()) || !IsVisibleInContainer(summary, container_id_) ||
+        summary.phase() == proto::ForkRecord::PREPARING ||
         summary.phase() == proto::ForkRecord::ABORTED) {
       continue;
     }

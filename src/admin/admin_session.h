@@ -12,10 +12,10 @@ namespace flockfork {
 // Serves one connection to the admin socket.
 class AdminSession {
  public:
-  AdminSession(const HostContext& context, const MetricSource& paging_metrics, int connection_fd,
+  AdminSession(const HostContext& context, const AdminOptions& options, int connection_fd,
                const PeerIdentity& peer, std::stop_token stop_token)
       : context_(context),
-        paging_metrics_(paging_metrics),
+        options_(options),
         connection_fd_(connection_fd),
         peer_(peer),
         stop_token_(std::move(stop_token)),
@@ -52,9 +52,10 @@ class AdminSession {
   absl::Status ChangeHost();
 
   const HostContext& context_;
-  const MetricSource& paging_metrics_;
+  const AdminOptions& options_;
   int connection_fd_;
   PeerIdentity peer_;
+  std::string container_id_;  // Of the peer.
   std::stop_token stop_token_;
   ForkStore store_;
   proto::AdminRequest request_;

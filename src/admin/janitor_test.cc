@@ -207,7 +207,8 @@ TEST_F(JanitorTest, HostWithoutALeaseIsListedWithItsClones) {
 TEST_F(JanitorTest, ReplicaWhoseCommitIsNotInTheLedgerSurvivesTheAuditAndTheRemoval) {
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text_)));
-  ForkState state = GetValue(store_.FailRunningClones("f", "lost", GetTestDeadline()));
+  ForkState state =
+      GetValue(store_.FailRunningClones(MakeTestRecord("f", 1), "lost", GetTestDeadline()));
   ASSERT_OK(AuditDisk(1));
   EXPECT_TRUE(IsQuarantined(1, record));
 

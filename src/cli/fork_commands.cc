@@ -19,6 +19,7 @@ namespace {
 // Statuses of `wait`. The last one is that of timeout(1).
 constexpr int kCloneFailedStatus = 1;
 constexpr int kWaitErrorStatus = 2;
+constexpr int kUnknownOutcomeStatus = 3;
 constexpr int kTimeoutStatus = 124;
 constexpr double kMaxTimeoutSeconds = 1e9;
 constexpr size_t kForkIdLength = 22;
@@ -96,6 +97,11 @@ int WaitForFork(const ForkArguments& arguments) {
     return absl::IsDeadlineExceeded(fork.status()) ? kTimeoutStatus : kWaitErrorStatus;
   }
   if (fork->state() == proto::ForkSummary::SUCCEEDED) return EXIT_SUCCESS;
+  if (fork->state() == proto::ForkSummary::UNKNOWN) {
+    std::cerr << "flockfork: the fork's outcome is unknown: the host of its task queue was lost or "
+                 "cut off; use the exit status of the job\n";
+    return kUnknownOutcomeStatus;
+  }
   if (fork->record().task_outcome() == proto::ForkRecord::TASK_CANCELLED) {
     std::cerr << "flockfork: the fork failed: one of its tasks was cancelled\n";
   }

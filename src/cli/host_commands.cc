@@ -92,6 +92,11 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
     }
     if (host->clone_count() + host->served_fork_count() + host->replica_count() == 0) {
       if (Clock::now() < queue_expiry_time) continue;
+      const absl::Status status = host->is_up()
+                                      ? client.ChangeHost(Request::CHECK_EVACUATION, host_name)
+                                      : absl::OkStatus();
+      if (absl::IsUnavailable(status)) continue;
+      FF_RETURN_IF_ERROR(status);
       std::cout << host_name << " is drained\n";
       return absl::OkStatus();
     }

@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "base/text_file.h"
 #include "base/unix_server.h"
+#include "cluster/container_id.h"
 #include "cluster/host/control_service.h"
 #include "cluster/launch/parent_history.h"
 #include "cluster/placement/image_publisher.h"
@@ -129,12 +130,14 @@ std::unique_ptr<HostCgroups> EnableCloneLimits(const absl::StatusOr<Cgroup>& sub
   return *std::move(cgroups);
 }
 
-AdminOptions MakeAdminOptions(const DaemonConfig& config, const Pager& pager) {
+AdminOptions MakeAdminOptions(const DaemonConfig& config, const Pager& pager,
+                              const ForkTable& table) {
   AdminOptions options;
   options.socket_path = config.GetAdminSocketPath();
   options.metrics_address = config.metrics_address;
   options.metrics_port = config.metrics_port;
   options.paging_metrics = [&pager] { return CollectPagerMetrics(pager); };
+  options.read_container_id = std::bind_front(ReadPeerContainerId, std::cref(table));
   options.retention = {.max_age = config.retention,
                        .max_fork_count = config.max_retained_fork_count};
   return options;
@@ -213,7 +216,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   const auto serve = [&]() -> absl::Status {
     const auto admin_server =
         AdminServer::Start({*etcd, *channels, *registry, hosts, *data_directory, parents},
-                           MakeAdminOptions(config, *pager));
+                           MakeAdminOptions(config, *pager, table));
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,

@@ -63,7 +63,7 @@ absl::Status ForkReaper::EndFork(const ForkState& fork) {
     record.set_is_killed(true);
     FF_ASSIGN_OR_RETURN(revision, store.WriteRecord(record, revision, 0, GetEtcdDeadline()));
     const char* reason = fork.record.is_killed() ? "killed" : "every host of the fork was lost";
-    FF_RETURN_IF_ERROR(store.FailRunningClones(fork_id, reason, GetEtcdDeadline()).status());
+    FF_RETURN_IF_ERROR(store.FailRunningClones(record, reason, GetEtcdDeadline()).status());
     record.set_phase(proto::ForkRecord::FINISHED);
   } else {
     record.set_phase(proto::ForkRecord::ABORTED);

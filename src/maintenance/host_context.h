@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/peer_identity.h"
 #include "base/status.h"
 #include "metrics/metrics.h"
 #include "results/data_directory.h"
@@ -48,6 +49,9 @@ struct AdminOptions {
   uint16_t metrics_port = 0;  // 0 disables the HTTP endpoint.
   MetricSource paging_metrics;
   RetentionRule retention;
+  // Returns the result of ReadContainerId for the peer of a connection.
+  std::function<absl::StatusOr<std::string>(int connection_fd, const PeerIdentity& peer)>
+      read_container_id = [](int, const PeerIdentity&) { return std::string(); };
 };
 
 }  // namespace flockfork

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "proto/control.grpc.pb.h"
 #include "results/replica_file.h"
+#include "rpc/status.h"
 #include "store/fork_store.h"
 #include "store/host_catalog.h"
 
@@ -32,6 +34,17 @@ absl::Status EvacuateReplica(const HostContext& context, const std::string& host
   return status;
 }
 
+absl::Status CheckUnlistedResults(const HostContext& context, const std::string& host_name) {
+  FF_ASSIGN_OR_RETURN(const auto host, context.hosts.FindLiveHost(host_name, GetEtcdDeadline()));
+  grpc::ClientContext call;
+  SetDeadline(call, Clock::now() + kReplicaProgressTimeout);
+  proto::EmptyReply reply;
+  const absl::Status status = FromGrpcStatus(proto::Control::Stub(context.channels.GetChannel(host))
+                                                 .CheckUnlistedResults(&call, {}, &reply));
+  // An upgrade drains the hosts that run an earlier release.
+  return absl::IsUnimplemented(status) ? absl::OkStatus() : status;
+}
+
 }  // namespace
 
 absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
@@ -54,7 +67,7 @@ absl::Status CheckEvacuation(const HostContext& context, const std::string& host
                              const std::stop_token& stop_token) {
   FF_ASSIGN_OR_RETURN(const auto entries,
                       ForkCatalog(context.etcd).ListReplicas(host_name, GetEtcdDeadline()));
-  if (entries.empty()) return absl::OkStatus();
+  if (entries.empty()) return CheckUnlistedResults(context, host_name);
   const ReplicaEntry& entry = entries.front();
   FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context, host_name, entry));
   if (!result) return absl::OkStatus();

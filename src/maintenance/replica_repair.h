@@ -18,7 +18,8 @@ absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
     const HostContext& context, const std::string& host_name, const ReplicaEntry& entry);
 
 // Checks the first result that the ledger lists on `host_name`. Returns DataLoss if one of its
-// hosts is down, and the other reports it as missing or corrupt.
+// hosts is down, and the other reports it as missing or corrupt. If it lists none, returns
+// the result of Control.CheckUnlistedResults.
 absl::Status CheckEvacuation(const HostContext& context, const std::string& host_name,
                              const std::stop_token& stop_token);
 

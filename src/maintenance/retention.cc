@@ -66,11 +66,11 @@ absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary
     if (!absl::IsNotFound(host.status())) FF_RETURN_IF_ERROR(host.status());
     OwnerState owner_state = proto::ReadOwnerStateReply::RUNNING;
     if (!host.ok()) {
-      owner_state = proto::ReadOwnerStateReply::EXITED;
+      owner_state = proto::ReadOwnerStateReply::LOST;
     } else if (!context_.hosts.FindLiveHost(host->name(), GetEtcdDeadline()).ok()) {
       host_loss_times_[fork_id] = previous_loss_times.emplace(fork_id, Clock::now()).first->second;
       if (Clock::now() - host_loss_times_[fork_id] > kHostLossTimeout)
-        owner_state = proto::ReadOwnerStateReply::EXITED;
+        owner_state = proto::ReadOwnerStateReply::LOST;
     } else if (host->incarnation() != owner_host.incarnation()) {
       owner_state = ReadOwnerState(*host, fork->record);
     }
@@ -78,7 +78,9 @@ absl::Status Retention::DecideOrphanedForks(const std::vector<proto::ForkSummary
     const auto decide_fork = [owner_state](proto::ForkRecord& record) {
       if (owner_state == proto::ReadOwnerStateReply::EXITED) return AbandonTaskOutcome(record);
       if (!IsTaskOutcomePending(record)) return false;
-      record.set_task_outcome(proto::ForkRecord::TASKS_COMPLETE);
+      record.set_task_outcome(owner_state == proto::ReadOwnerStateReply::CONFIRMED
+                                  ? proto::ForkRecord::TASKS_COMPLETE
+                                  : proto::ForkRecord::OUTCOME_LOST);
       return true;
     };
     store.UpdateRecord(fork_id, decide_fork, GetEtcdDeadline())
@@ -105,7 +107,7 @@ void Retention::AbandonOutcomesOfFailedForks(const std::vector<proto::ForkSummar
 
 Retention::OwnerState Retention::ReadOwnerState(const proto::HostReference& host,
                                                 const proto::ForkRecord& record) const {
-  if (record.task_owner().start_id().empty()) return proto::ReadOwnerStateReply::EXITED;
+  if (record.task_owner().start_id().empty()) return proto::ReadOwnerStateReply::LOST;
   proto::ReadOwnerStateRequest request;
   request.set_fork_id(record.fork_id());
   *request.mutable_owner() = record.task_owner();

@@ -333,6 +333,15 @@ std::vector<DataDirectory::Entry> DataDirectory::ListQuarantinedForks() const {
   return ListEntries(path_ / kQuarantineName);
 }
 
+std::vector<fs::path> DataDirectory::ListQuarantinedFiles() const {
+  std::vector<fs::path> paths;
+  for (const Entry& fork : ListQuarantinedForks()) {
+    const fs::path fork_path = path_ / kQuarantineName / fork.name;
+    for (const Entry& file : ListEntries(fork_path)) paths.push_back(fork_path / file.name);
+  }
+  return paths;
+}
+
 void DataDirectory::ReportDamage(FileKey file) const {
   const absl::MutexLock lock(&mutex_);
   if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));

@@ -83,6 +83,7 @@ class DataDirectory {
     std::chrono::seconds age;  // Since the last modification.
     bool is_confirmed = false;
   };
+  absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
   std::vector<Entry> ListForks() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
@@ -97,6 +98,7 @@ class DataDirectory {
   // Moves a file back from there, unless its name is in use.
   void RecoverQuarantinedFile(const std::string& fork_id, const std::string& file_name) const;
   std::vector<Entry> ListQuarantinedForks() const;
+  std::vector<std::filesystem::path> ListQuarantinedFiles() const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
   using FileKey = ChunkHashCache::FileKey;
@@ -110,7 +112,6 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, uint64_t min_free_bytes)
       : path_(std::move(path)), min_free_bytes_(min_free_bytes) {}
   absl::Status WriteMetadataFile(const std::string& file_name, const std::string& text) const;
-  absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
   void CancelDeletions(const FileKey& file) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(confirmation_mutex_);
 

@@ -36,7 +36,12 @@ proto::ForkSummary::State ForkState::GetOverallState() const {
   const bool has_succeeded = !is_aborted && !IsTaskOutcomeFinal(record)
                                  ? CountClones(proto::MemberRecord::FAILED) == 0
                                  : record.task_outcome() == proto::ForkRecord::TASKS_COMPLETE;
-  return has_succeeded ? proto::ForkSummary::SUCCEEDED : proto::ForkSummary::FAILED;
+  if (has_succeeded) return proto::ForkSummary::SUCCEEDED;
+  const bool is_outcome_lost =
+      IsTaskOutcomeFinal(record)
+          ? record.task_outcome() == proto::ForkRecord::OUTCOME_LOST
+          : std::ranges::any_of(members, &proto::MemberRecord::is_task_outcome_unconfirmed);
+  return is_outcome_lost ? proto::ForkSummary::UNKNOWN : proto::ForkSummary::FAILED;
 }
 
 std::optional<uint32_t> FindRunningClone(const ForkState& state) {
@@ -59,6 +64,12 @@ bool IsTaskOutcomePending(const proto::ForkRecord& record) {
 bool IsTaskOutcomeFinal(const proto::ForkRecord& record) {
   return record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME &&
          !IsTaskOutcomePending(record);
+}
+
+bool MayLackTaskOutcome(const proto::ForkRecord& record) {
+  return record.has_task_queue_host() && !record.stdout_is_result() &&
+         record.task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME &&
+         (!record.is_killed() || record.kill_cause() == proto::ForkRecord::ABANDONED);
 }
 
 bool AbandonTaskOutcome(proto::ForkRecord& record) {

@@ -33,6 +33,7 @@ struct ForkState {
   // True if the fork stays RUNNING, whatever its clones do, until task_outcome changes.
   bool AwaitsOwner() const;
   // RUNNING until every clone is final, then SUCCEEDED if all succeeded. FAILED if aborted.
+  // UNKNOWN instead of FAILED if the outcome of its task queue may have been lost.
   proto::ForkSummary::State GetOverallState() const;
 };
 
@@ -46,12 +47,21 @@ bool IsLaunching(const proto::ForkRecord& record);
 bool IsTaskOutcomePending(const proto::ForkRecord& record);
 bool IsTaskOutcomeFinal(const proto::ForkRecord& record);
 
+// True if the fork's standalone queue can have an outcome that is missing from `record`, because
+// tasks do not need etcd.
+bool MayLackTaskOutcome(const proto::ForkRecord& record);
+
 // Replaces a pending task_outcome with that of an owner that has failed. Returns false if none is
 // pending.
 bool AbandonTaskOutcome(proto::ForkRecord& record);
 
 inline bool IsKilledByRequest(const proto::ForkRecord& record) {
   return record.is_killed() && record.kill_cause() == proto::ForkRecord::KILL_REQUEST;
+}
+
+// True if the fork is killed, but its clones that have exited still commit their standard output.
+inline bool SparesExitedClones(const proto::ForkRecord& record) {
+  return record.stdout_is_result() && record.kill_cause() == proto::ForkRecord::TASK_QUEUE_ENDED;
 }
 
 // The abort_reason that the janitor writes.

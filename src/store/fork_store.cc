@@ -38,6 +38,8 @@ proto::ForkSummary SummarizeFork(const ForkState& state) {
   summary.set_finished_unix_us(record.finished_unix_us());
   summary.set_program(record.command().substr(0, record.command().find(' ')));
   summary.set_label(record.label());
+  summary.set_container_id(record.container_id());
+  summary.set_task_queue_id(record.task_queue_id());
   return summary;
 }
 
@@ -313,20 +315,25 @@ absl::Status ForkStore::KillFork(const std::string& fork_id, TimePoint deadline,
   };
   FF_ASSIGN_OR_RETURN(const ForkState state, UpdateRecord(fork_id, mark_killed, deadline));
   if (!state.IsCommitted()) return absl::OkStatus();
-  return FailRunningClones(fork_id, "killed", deadline).status();
+  // Only its host knows whether a clone has exited.
+  if (cause == ForkRecord::TASK_QUEUE_ENDED && SparesExitedClones(state.record)) {
+    return absl::OkStatus();
+  }
+  return FailRunningClones(state.record, "killed", deadline).status();
 }
 
-absl::StatusOr<ForkState> ForkStore::FailRunningClones(const std::string& fork_id,
+absl::StatusOr<ForkState> ForkStore::FailRunningClones(const ForkRecord& record,
                                                        const std::string& reason,
                                                        TimePoint deadline) {
   const auto fail_clone = [&](uint32_t /*clone_id*/, MemberRecord& clone) {
     if (clone.state() != MemberRecord::RUNNING) return false;
     clone.set_state(MemberRecord::FAILED);
     clone.set_failure_reason(reason);
+    clone.set_is_task_outcome_unconfirmed(MayLackTaskOutcome(record));
     clone.set_ended_unix_us(GetUnixMicroseconds());
     return true;
   };
-  return UpdateClones(fork_id, fail_clone, deadline);
+  return UpdateClones(record.fork_id(), fail_clone, deadline);
 }
 
 absl::StatusOr<ForkState> ForkStore::UpdateClones(const std::string& fork_id,

@@ -99,14 +99,16 @@ class ForkStore {
   absl::StatusOr<ForkState> UpdateClones(const std::string& fork_id, const CloneMutation& mutate,
                                          TimePoint deadline);
 
-  // Sets is_killed, then fails every running clone with the reason "killed". A fork that is not
+  // Sets is_killed, then fails every running clone with the reason "killed", unless
+  // SparesExitedClones. A fork that is not
   // committed is aborted instead. The hosts see the records and end the processes.
   absl::Status KillFork(const std::string& fork_id, TimePoint deadline,
                         proto::ForkRecord::KillCause cause = proto::ForkRecord::KILL_REQUEST);
 
-  // Fails every running clone with `reason`. Returns the state after that.
-  absl::StatusOr<ForkState> FailRunningClones(const std::string& fork_id, const std::string& reason,
-                                              TimePoint deadline);
+  // Fails every running clone of the killed fork `record` with `reason`. Returns the state after
+  // that.
+  absl::StatusOr<ForkState> FailRunningClones(const proto::ForkRecord& record,
+                                              const std::string& reason, TimePoint deadline);
 
   // Records that the owner has read the whole result of `clone_id`, which allows it to expire.
   absl::Status MarkResultCollected(const std::string& fork_id, uint32_t clone_id,

@@ -91,7 +91,7 @@ TEST_F(ForkStoreTest, AddsNoCloneAfterEveryCloneIsFinal) {
   CreateFork(MakeTestRecord("f", 1));
   ASSERT_OK(store_.ReplaceRecord(ReadFork(), MakeTestRecord("f", 2), deadline_));
   const ForkState stale_state = ReadFork();
-  ASSERT_OK(store_.FailRunningClones("f", "crashed", deadline_).status());
+  ASSERT_OK(store_.FailRunningClones(MakeTestRecord("f", 1), "crashed", deadline_).status());
   for (const ForkState& state : {stale_state, ReadFork()}) {
     EXPECT_EQ(store_.ReplaceRecord(state, MakeTestRecord("f", 3), deadline_).code(),
               StatusCode::kAborted);
@@ -102,7 +102,7 @@ TEST_F(ForkStoreTest, AddsNoCloneAfterEveryCloneIsFinal) {
 TEST_F(ForkStoreTest, TaskOutcomeDoesNotChangeAStateThatBecomesFinalDuringTheUpdate) {
   CreateFork(MakeTestRecord("f", 2));
   const auto set_outcome = [this](ForkRecord& record) {
-    EXPECT_OK(store_.FailRunningClones("f", "crashed", deadline_).status());
+    EXPECT_OK(store_.FailRunningClones(MakeTestRecord("f", 1), "crashed", deadline_).status());
     record.set_task_outcome(ForkRecord::TASKS_COMPLETE);
     return true;
   };
@@ -123,7 +123,8 @@ TEST_F(ForkStoreTest, FinishedTasksLeaveOnlyAForkWithAFailedCloneUndecided) {
     CreateFork(MakeTestRecord(fork_id, 1));
     EXPECT_EQ(set_outcome(fork_id, ForkRecord::TASKS_FINISHED), proto::ForkSummary::RUNNING);
   }
-  EXPECT_EQ(GetValue(store_.FailRunningClones("f", "crashed", deadline_)).GetOverallState(),
+  EXPECT_EQ(GetValue(store_.FailRunningClones(MakeTestRecord("f", 1), "crashed", deadline_))
+                .GetOverallState(),
             proto::ForkSummary::RUNNING);
   EXPECT_EQ(set_outcome("f", ForkRecord::NO_TASK_OUTCOME), proto::ForkSummary::FAILED);
   EXPECT_EQ(set_outcome("f", ForkRecord::TASKS_FINISHED), proto::ForkSummary::FAILED);

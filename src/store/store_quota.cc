@@ -14,6 +14,7 @@ namespace {
 using Stub = etcd::Maintenance::Stub;
 
 constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kBarrierTimeout = 3s;
 constexpr Duration kDefragmentationTimeout = 60s;
 // Reading the quota is slow, and no pool works with less than twice this size.
 constexpr int64_t kAlwaysAdmittedBytes = 512 << 10;
@@ -26,6 +27,16 @@ absl::Status CallMaintenance(const std::shared_ptr<grpc::Channel>& channel,
   grpc::ClientContext context;
   PrepareEtcdCall(context, deadline);
   return FromGrpcStatus((Stub(channel).*method)(&context, request, &response));
+}
+
+// A member answers a write once it has applied the log up to it.
+absl::Status CheckMemberIsCurrent(const std::shared_ptr<grpc::Channel>& channel) {
+  etcd::TxnRequest request;
+  *request.add_on_success() = MakeBarrier();
+  etcd::TxnResponse response;
+  grpc::ClientContext context;
+  PrepareEtcdCall(context, Clock::now() + kBarrierTimeout);
+  return FromGrpcStatus(etcd::KV::Stub(channel).Txn(&context, request, &response));
 }
 
 bool HasSpaceAlarm(const etcd::StatusResponse& status) {
@@ -97,6 +108,9 @@ absl::Status StoreQuota::DefragmentMember(size_t member_index, int64_t quota_byt
       CallMaintenance(channel, &Stub::Status, {}, status, Clock::now() + kStatusTimeout));
   // Another daemon has done it.
   if (status.file_bytes() < quota_bytes - quota_bytes / 4) return absl::OkStatus();
+  // Before etcd 3.4.38, a defragmentation that overlaps the installation of the leader's snapshot
+  // replaces that snapshot with the old database. A member that has caught up needs no snapshot.
+  FF_RETURN_IF_ERROR(CheckMemberIsCurrent(channel));
   etcd::DefragmentResponse response;
   return CallMaintenance(channel, &Stub::Defragment, {}, response,
                          Clock::now() + kDefragmentationTimeout);

@@ -10,6 +10,7 @@
 #include "store/fork_store.h"
 #include "store/host_registry.h"
 #include "store/schema.h"
+#include "store/testing/fake_etcd.h"
 #include "store/testing/test_etcd.h"
 
 namespace flockfork {
@@ -86,6 +87,15 @@ TEST_F(StoreQuotaTest, RemovalEmptiesADatabaseThatIsFullOfKeys) {
   RemoveFork();
   EXPECT_OK(ForkCatalog(client_).ReadTombstone("f", GetTestDeadline()).status());
   EXPECT_OK(RegisterHost());
+}
+
+TEST(DefragmentationTest, OmitsAMemberThatMayBeInstallingASnapshot) {
+  FakeEtcd etcd;
+  etcd.members[1].is_lagging = true;
+  StoreQuota(etcd.GetClient()).ReclaimSpace(GetTestDeadline()).IgnoreError();
+  for (const FakeEtcd::Member& member : etcd.members) {
+    EXPECT_NE(member.is_defragmented.load(), member.is_lagging.load());
+  }
 }
 
 }  // namespace

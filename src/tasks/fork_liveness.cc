@@ -3,15 +3,16 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "proto/control.grpc.pb.h"
+#include "rpc/channel_pool.h"
+#include "rpc/status.h"
 
 namespace flockfork {
 namespace {
 
 // A watch does not report that etcd is unreachable.
 constexpr Duration kQueuedReadInterval = 30s;
-// A fork that has its hosts outlasts its queue timeout, unless etcd fails for longer than a
-// failover.
-constexpr Duration kStoreFailoverTimeout = 5s;
+constexpr Duration kReadTimeout = 500ms;
 
 constexpr char kAllFinalMessage[] = "tasks remain, and every clone is final";
 
@@ -38,7 +39,7 @@ absl::Status DescribeEnd(const ForkState& state) {
 }
 
 TimePoint GetQueueDeadline(const proto::ForkRecord& record) {
-  if (!IsLaunching(record) || record.queue_timeout_ms() == 0) return TimePoint::max();
+  if (record.queue_timeout_ms() == 0) return TimePoint::max();
   return Clock::now() + std::chrono::milliseconds(record.queue_timeout_ms()) -
          std::chrono::microseconds(GetUnixMicroseconds() - record.created_unix_us());
 }
@@ -47,26 +48,15 @@ TimePoint GetQueueDeadline(const proto::ForkRecord& record) {
 
 absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_ids) {
   const absl::MutexLock lock(&mutex_);
-  if (is_queued_ && Clock::now() < std::min(next_read_time_, queue_deadline_)) return true;
+  if (is_queued_ && Clock::now() < next_read_time_) return true;
   watch_.reset();
   is_queued_ = false;
-  has_unconfirmed_timeout_ = false;
   absl::Status failure = MakeGuestError(EHOSTDOWN, kAllFinalMessage);
   for (const std::string& fork_id : fork_ids) {
-    const absl::StatusOr<ForkState> state = forks_.ReadFork(fork_id, Clock::now() + 500ms);
+    const absl::StatusOr<ForkState> state = ReadFork(fork_id);
     if (absl::IsNotFound(state.status())) continue;
-    if (!state.ok() && (has_started_ || Clock::now() < expiry_time_)) return false;
-    if (!state.ok()) {
-      has_unconfirmed_timeout_ = true;
-      return MakeGuestError(
-          EAGAIN,
-          "the queue timeout expired while etcd was unreachable; check it with `flockfork doctor`");
-    }
+    if (!state.ok()) return false;
     if (IsLaunching(state->record)) WatchQueuedFork(*state);
-    expiry_time_ = queue_deadline_ = GetQueueDeadline(state->record);
-    if (state->record.phase() == proto::ForkRecord::PREPARING && expiry_time_ != TimePoint::max()) {
-      expiry_time_ = std::max(expiry_time_, Clock::now()) + kStoreFailoverTimeout;
-    }
     if (MayRunClones(*state)) return true;
     const bool is_abandoned = state->record.kill_cause() == proto::ForkRecord::ABANDONED;
     failure = is_abandoned && resets_if_abandoned_
@@ -76,12 +66,33 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
   return failure;
 }
 
+absl::StatusOr<ForkState> ForkLiveness::ReadFork(const std::string& fork_id) {
+  absl::StatusOr<ForkState> state = context_.forks.ReadFork(fork_id, Clock::now() + kReadTimeout);
+  if (state.ok() && state->IsCommitted()) uncommitted_forks_.erase(fork_id);
+  if (state.ok() && !state->IsCommitted()) uncommitted_forks_[fork_id] = state->record;
+  const auto entry = uncommitted_forks_.find(fork_id);
+  if (!absl::IsUnavailable(state.status()) || entry == uncommitted_forks_.end()) return state;
+
+  proto::ForkRecord& record = entry->second;
+  if (IsLaunching(record)) {
+    proto::ReadLaunchFailureRequest request;
+    request.set_fork_id(fork_id);
+    grpc::ClientContext call;
+    SetDeadline(call, Clock::now() + kReadTimeout);
+    proto::LaunchFailure failure;
+    proto::Control::Stub stub(context_.channels.GetChannel(record.parent_host()));
+    if (!stub.ReadLaunchFailure(&call, request, &failure).ok()) return state;
+    record.set_phase(proto::ForkRecord::ABORTED);
+    record.set_abort_reason(failure.abort_reason());
+  }
+  return ForkState{.record = record};
+}
+
 // Thousands of forks can be queued for hours, which must cost etcd next to nothing.
 void ForkLiveness::WatchQueuedFork(const ForkState& state) {
   is_queued_ = true;
-  next_read_time_ = Clock::now() + kQueuedReadInterval;
-  watch_ = forks_.WatchFork(state.record.fork_id(), [this](const ForkState& current) {
-    if (current.IsCommitted()) has_started_ = true;
+  next_read_time_ = std::min(Clock::now() + kQueuedReadInterval, GetQueueDeadline(state.record));
+  watch_ = context_.forks.WatchFork(state.record.fork_id(), [this](const ForkState& current) {
     is_queued_ = current.record_revision != 0 && IsLaunching(current.record);
   });
 }

@@ -218,10 +218,6 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
       mutex_.Lock();
       if (is_done()) break;
       if (HasActiveWorker() || fork_ids != fork_ids_) continue;
-      if (!has_clone.ok() && liveness_.HasUnconfirmedTimeout()) {
-        SetEndReason(has_clone.status());
-        UpdateWorkers();
-      }
       FF_RETURN_IF_ERROR(has_clone.status());
       isolation_deadline_ = *has_clone || !workers_.empty()
                                 ? TimePoint::max()
@@ -245,7 +241,6 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
   const WorkerId worker_id = scheduler_.AddWorker(hello.max_attempts);
   workers_.emplace(worker_id, Worker{hello, stream});
   fork_ids_.insert(hello.fork_id);
-  liveness_.RecordWorker();
   dismissed_clone_ids_.erase(hello.clone_id);
   isolation_deadline_ = TimePoint::max();
   start_lock.Release();

@@ -122,7 +122,7 @@ class TaskQueue : private TaskScheduler::Listener {
   const uint64_t flags_;
   const std::shared_ptr<PayloadStore> input_store_;
   const std::shared_ptr<PayloadStore> output_store_;
-  ForkLiveness liveness_{context_.forks, (flags_ & task_protocol::kResetIfAbandonedFlag) != 0};
+  ForkLiveness liveness_{context_, (flags_ & task_protocol::kResetIfAbandonedFlag) != 0};
   WakeEvent completion_event_;
 
   mutable absl::Mutex mutex_;

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "base/random.h"
+#include "cluster/container_id.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/release_markers.h"
 #include "protocol/release_marker.h"
@@ -34,11 +34,13 @@ absl::Status MakeQueueLostError(int error_number = ECONNRESET) {
 
 absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     const GuestProcess& owner, const ff_task_queue_options& options) {
-  ff_task_queue_address address{.queue_id = GenerateRandom<uint64_t>() | 1};
+  FF_ASSIGN_OR_RETURN(const std::string container_id, ReadContainerId(table_, owner));
+  ff_task_queue_address address{};
   absl::SNPrintF(address.host_name, sizeof address.host_name, "%s", context_.this_host.name());
   proto::TaskOwner task_owner;
   *task_owner.mutable_host() = context_.this_host;
   task_owner.set_pid(owner.pid);
+  task_owner.set_is_in_container(!container_id.empty());
   if ((options.flags & task_protocol::kAwaitConfirmationFlag) != 0)
     task_owner.set_start_id(owner.ReadStartId().value_or(""));
   auto queue = std::make_shared<TaskQueue>(context_, recorder_, options, /*is_standalone=*/true,
@@ -50,7 +52,9 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
     return MakeGuestError(EAGAIN, absl::StrFormat("user %d has the limit of %d task queues open",
                                                   owner.uid, kMaxStandaloneQueuesPerUser));
   }
-  standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue});
+  do {
+    address.queue_id = GenerateTaskQueueId(container_id);
+  } while (!standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue}).second);
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;
     TimePoint exit_deadline = TimePoint::max();
@@ -321,6 +325,13 @@ size_t TaskService::CountUsedQueues() {
 
 proto::TaskDemand TaskService::ReadDemand(const proto::ReadTaskDemandRequest& request) {
   const auto queue = FindQueue(request.queue_id(), request.header().fork_id(), request.owner_uid());
+  if (request.is_outcome_query()) {
+    const std::string& fork_id = request.header().fork_id();
+    proto::TaskDemand reply;
+    reply.set_is_outcome_recorded(
+        (queue.ok() ? RecordOutcome(**queue, fork_id) : RecordOutcomes(fork_id)).ok());
+    return reply;
+  }
   proto::TaskDemand demand = queue.ok() ? (*queue)->ReadDemand(request) : proto::TaskDemand();
   if (!queue.ok() || demand.has_ended()) {
     demand.set_has_ended(RecordOutcomes(request.header().fork_id()).ok());

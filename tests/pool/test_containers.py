@@ -218,6 +218,47 @@ def test_map_command_inside_a_container(site, runtime, expected_records, tmp_pat
     assert take_records(site, "out.bam") == expected_records
 
 
+def run_in_sandbox(site, *command):
+    environment = site.pool.environment | {
+        "FLOCKFORK_POOL": "",
+        "FLOCKFORK_SOCKET": str(site.socket_directory / "guest.sock"),
+        "PATH": f"{site.prefix}/bin:/usr/bin",
+    }
+    options = site.get_options() | {"env": environment, "timeout": 120}
+    command = [*site.format_bubblewrap(), *command]
+    return subprocess.run(command, capture_output=True, text=True, **options)
+
+
+def test_container_reaches_only_its_own_forks(site):
+    site.run_command("run", "--", site.probe_path, "uname:")
+    outer_id = site.pool.read_json("forks")[-1]["fork_id"]
+    script = """access_probe uname: >&2 && fork_id=$(flockfork forks | sed -n '2s/ .*//p') &&
+        flockfork wait "$fork_id" && printf %s "$fork_id" """
+    result = run_in_sandbox(site, "sh", "-c", script)
+    assert result.returncode == 0, result.stderr
+    inner_id = result.stdout
+    assert inner_id > outer_id  # The oldest fork that the container lists is its own.
+    for fork_id in (outer_id, inner_id):
+        for command in ("inspect", "logs", "kill", "remove"):
+            result = run_in_sandbox(site, "flockfork", command, fork_id)
+            assert "does not belong to this container" in result.stderr
+        site.run_command("wait", fork_id)
+
+
+def test_container_reaches_its_job_of_a_resident_parent_outside(site, expected_records):
+    command = ["serve", "outer", "--", *MINIMAP2[:-1], site.directory / "data/genome.mmi", "{}"]
+    with site.pool.start_command(*command, **site.get_options()) as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n", parent.communicate()
+            script = f"""flockfork map --parent=outer {' '.join(MAP_OPTIONS)} --output=out.sam &&
+                flockfork wait "$(flockfork forks | sed '1d; s/ .*//')" """
+            result = run_in_sandbox(site, "sh", "-c", script)
+            assert result.returncode == 0, result.stderr
+            assert take_records(site, "out.sam") == expected_records
+        finally:
+            parent.terminate()
+
+
 def test_merged_report_of_a_database_that_only_the_container_has(site, index_directory):
     database = shutil.copytree(index_directory / "kraken", site.directory / "data/kraken")
     command = ["kraken2", "--db", database, "--report=expected.txt", "reads.fq"]

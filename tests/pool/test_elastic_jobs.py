@@ -157,7 +157,7 @@ def test_pause_of_one_etcd_member_does_not_time_out_a_restoring_fork(create_pool
         assert guest.communicate()[0] == "1\n"
 
 
-def test_no_task_runs_after_a_queue_timeout_without_etcd(create_pool, tmp_path):
+def test_no_clone_starts_after_a_queue_timeout_without_etcd(create_pool, tmp_path):
     pool = create_pool(2, link_mbit=100)
     guest = pool.start_guest("slow_elastic_start", tmp_path / "output")
     assert guest.stdout.readline() == "submitted\n"

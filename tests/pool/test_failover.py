@@ -4,6 +4,8 @@ import errno
 import os
 import signal
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -310,6 +312,25 @@ def test_fork_whose_creating_write_is_lost_gets_an_aborted_record(create_pool):
     arguments = ("get", "--prefix", "--keys-only", "/flockfork/summaries/")
     fork_id = Path(wait_until(lambda: pool.run_etcdctl("store0", *arguments).strip())).name
     wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "aborted")
+
+
+def test_fork_succeeds_if_its_lease_expires_during_the_creating_write(create_pool):
+    pool = create_pool(2)
+    stores = ("store0", "store1", "store2")
+    pool.environment["FLOCKFORK_CLONE_HOSTS"] = ""
+    host_names = ["host1", *(f"n{index}{'n' * 50}" for index in range(60))]
+    pool.environment["SLURM_JOB_NODELIST"] = ",".join(host_names)
+    for store in stores:
+        pool.add_input_rules(store, "tcp dport 2379 meta length > 2500 counter drop")
+    with ThreadPoolExecutor() as executor:
+        fork = executor.submit(ScriptedFork, pool, 1, timeout_ms=90000)
+        wait_until(lambda: any("packets 0" not in pool.list_input_rules(name) for name in stores))
+        for lease_id in pool.run_etcdctl("store0", "lease", "list").splitlines()[1:]:
+            pool.run_etcdctl("store0", "lease", "revoke", lease_id, check=False)
+        time.sleep(2)  # Exceeds the timeout of the first try.
+        for store in stores:
+            pool.delete_input_rules(store)
+        assert fork.result().status == 1
 
 
 def check_restart_after_blocking_pages(fork, tmp_path):

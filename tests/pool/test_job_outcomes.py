@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import json
 import os
 import re
@@ -11,7 +12,7 @@ import time
 
 import pytest
 from local_pool import wait_until
-from test_elastic_jobs import create_job, list_clones, occupy_hosts, start_python
+from test_elastic_jobs import create_job, finish_job, list_clones, occupy_hosts, start_python
 from test_repeated_forks import list_snapshots
 
 # Items from 2 on wait for the file "gate".
@@ -108,6 +109,49 @@ def test_job_succeeds_although_its_host_is_cut_off_after_the_last_task(create_po
     pool.inject_fault("host0", "heal")
     wait_until(lambda: pool.run_command("inspect", fork_id, check=False).returncode == 0)
     pool.run_command("wait", fork_id)
+
+
+def test_end_of_a_queue_spares_the_commit_of_an_exited_clone(create_pool):
+    pool = create_pool(2)
+    guest = pool.start_guest("standalone_queue", "slow_commit")
+    assert guest.stdout.readline() == "started\n"
+    pool.set_link("host1", link_mbit=3)
+    assert guest.communicate("\n")[0] == "1\n"
+
+
+def test_end_of_a_queue_kills_a_child_that_keeps_the_output_open(shared_pool):
+    guest = shared_pool.start_guest("standalone_queue", "background_writer")
+    assert guest.communicate("\n")[0] == "started\n0\n"
+
+
+def test_queue_timeout_without_etcd_leaves_the_queue_to_another_fork(create_pool):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    guest = pool.start_guest("standalone_queue", "two_timeouts")
+    assert guest.stdout.readline() == "queued\n"
+    pool.inject_fault("store0,store1,store2", "pause")
+    assert int(guest.stdout.readline()) == -errno.ETIMEDOUT
+    pool.inject_fault("store0,store1,store2", "resume")
+    guest.communicate("\n")
+    assert guest.returncode == 0
+
+
+@pytest.mark.parametrize("lost_hosts", ["host0", "all"])
+def test_outcome_that_is_lost_with_its_daemon_is_unknown(pool, tmp_path, lost_hosts):
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    process = job.start_gated_map(pool)
+    job.wait_for_clones_at_gate(process)
+    fork_id = pool.read_json("forks")[0]["fork_id"]
+    pool.inject_fault("store0,store1,store2", "isolate")
+    finish_job(job, process)
+    pool.inject_fault(lost_hosts, "kill-daemon")
+    pool.inject_fault("store0,store1,store2", "kill")  # Discards the requests in transit.
+    for action in ("heal", "restart"):
+        pool.inject_fault("store0,store1,store2", action)
+    pool.inject_fault(lost_hosts, "restart")
+    result = pool.run_command("wait", fork_id, check=False)
+    assert result.returncode == 3 and "outcome is unknown" in result.stderr
+    assert pool.read_json("forks")[0]["state"] == "unknown"
 
 
 def test_owner_without_a_receiving_thread_can_submit_every_task_first(shared_pool):

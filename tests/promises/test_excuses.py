@@ -162,14 +162,14 @@ def test_queue_ends_its_clones_only_2_s_after_the_last_output():
     assert_boundary("check_failure_has_cause", events, *queues)
 
 
-def test_completed_queue_is_listed_as_failed_only_if_its_daemon_ended():
+def test_completed_queue_is_listed_as_unknown_only_if_its_daemon_ended():
     events = describe_fork(is_ordered=True) + describe_completed_queue(41)
     assert_boundary("check_commands", events, [PARENT_LOSS], [describe_fault("parent", "pause")])
 
 
 def test_successful_job_is_listed_as_failed_only_if_its_daemon_ended():
     events = describe_job("job")
-    events[-1]["report"]["state"] = "failed"
+    events[-1]["report"]["state"] = "unknown"
     faults = ([describe_fault("submitter", kind, (99, 101))] for kind in ("kill-daemon", "pause"))
     assert_boundary("check_job_state", events, *faults)
 

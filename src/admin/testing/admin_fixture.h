@@ -35,7 +35,7 @@ class AdminFixture : public TestPool {
   }
 
   void FinishFork(const std::string& fork_id, int64_t finished_unix_us) {
-    GetValue(store_.FailRunningClones(fork_id, "test", GetTestDeadline()));
+    GetValue(store_.FailRunningClones(MakeTestRecord(fork_id, 1), "test", GetTestDeadline()));
     const auto finish = [&](proto::ForkRecord& record) {
       record.set_phase(proto::ForkRecord::FINISHED);
       record.set_finished_unix_us(finished_unix_us);

@@ -6,6 +6,7 @@
 #include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/parent_history.h"
 #include "cluster/member/member_rules.h"
+#include "cluster/member/task_outcome_check.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"
@@ -264,9 +265,14 @@ void PoolCoordinatorIo::FinishRestart(HostList unused_hosts) {
 void PoolCoordinatorIo::WriteMember(const ForkState& state, MemberWrite write,
                                     StatusCallback on_finish) {
   const int64_t member_revision = state.member_revisions[write.member_id];
+  const bool may_decide_fork =
+      MayLackTaskOutcome(state.record) && MayFailFork(state, write.member_id, write.member);
   auto write_member = [this, member_revision, record_revision = state.record_revision,
+                       record = may_decide_fork ? std::optional(state.record) : std::nullopt,
                        write = std::move(write)]() -> absl::Status {
-    const auto& [member_id, member, end_reason] = write;
+    auto [member_id, member, end_reason] = write;
+    if (record)
+      member.set_is_task_outcome_unconfirmed(!ConfirmTaskOutcome(context_.channels, *record));
     ForkState written;
     written.members.resize(member_id + 1);
     written.member_revisions.resize(member_id + 1);

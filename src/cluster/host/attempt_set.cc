@@ -5,6 +5,20 @@
 #include <thread>
 
 namespace flockfork {
+namespace {
+
+bool ShouldKillAttempt(const ForkState& state, const CloneAttempt& attempt) {
+  if (state.is_removed) return true;
+  if (!state.IsCommitted()) return false;
+  const MemberIdentity& identity = attempt.GetMember()->GetIdentity();
+  const proto::MemberRecord& member = state.members[identity.member_id];
+  if (SparesExitedClones(state.record) && attempt.HasCompleteOutput()) {
+    return HasAttemptEnded(member, identity.attempt);
+  }
+  return IsFenced(state.record, member, identity.attempt);
+}
+
+}  // namespace
 
 void AttemptSet::StartAttempt(std::shared_ptr<CloneAttempt> attempt,
                               std::shared_ptr<LocalMember> member, std::shared_ptr<void> owner) {
@@ -42,10 +56,7 @@ void AttemptSet::RunAttempt(std::shared_ptr<CloneAttempt> attempt) {
 void AttemptSet::KillFencedAttempts(const ForkState& state) const {
   const absl::MutexLock lock(&mutex_);
   for (const auto& attempt : attempts_) {
-    const MemberIdentity& identity = attempt->GetMember()->GetIdentity();
-    if (state.is_removed ||
-        (state.IsCommitted() &&
-         IsFenced(state.record, state.members[identity.member_id], identity.attempt))) {
+    if (ShouldKillAttempt(state, *attempt)) {
       attempt->KillExceptSnapshots({kKilledReason}, state.is_removed || state.record.is_killed());
     }
   }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/condition_variable.h"
+#include "base/fd_wait.h"
 #include "cluster/cluster_context.h"
 #include "cluster/file_guard/temporary_names.h"
 #include "cluster/host/restored_process.h"
@@ -49,6 +50,13 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // The same, but the snapshots of the clone's running forks stay if it has committed or exited, or
   // if `is_fork_killed`.
   void KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_killed = false);
+
+  // True if the clone has exited, and no descendant can add to the result in its standard output.
+  bool HasCompleteOutput() const {
+    const absl::MutexLock lock(&mutex_);
+    return has_exited_ && stdout_pipe_.IsValid() &&
+           WaitForFdEvents(stdout_pipe_.Get(), POLLHUP, Clock::now());
+  }
 
   // Returns the usage so far, with that of descendants and further processes.
   proto::ResourceUsage MeasureUsage();

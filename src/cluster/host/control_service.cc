@@ -5,6 +5,7 @@
 #include "cluster/host/release_markers.h"
 #include "cluster/launch/host_selector.h"
 #include "protocol/release_marker.h"
+#include "results/unlisted_results.h"
 #include "rpc/status.h"
 #include "store/host_catalog.h"
 #include "store/schema.h"
@@ -152,6 +153,16 @@ grpc::Status ControlService::ReadTaskDemand(grpc::ServerContext* /*call*/,
   return status;
 }
 
+grpc::Status ControlService::ReadLaunchFailure(grpc::ServerContext* /*call*/,
+                                               const proto::ReadLaunchFailureRequest* request,
+                                               proto::LaunchFailure* reply) {
+  const auto participant = table_.FindFork(request->fork_id());
+  const auto abort_reason = participant ? participant->GetLaunchFailure() : std::nullopt;
+  if (!abort_reason) return {grpc::NOT_FOUND, "no launch of this fork has failed"};
+  reply->set_abort_reason(*abort_reason);
+  return grpc::Status::OK;
+}
+
 grpc::Status ControlService::FindProcess(grpc::ServerContext* /*call*/,
                                          const proto::FindProcessRequest* request,
                                          proto::EmptyReply* /*reply*/) {
@@ -177,10 +188,16 @@ grpc::Status ControlService::ReadOwnerState(grpc::ServerContext* call,
   grpc::Status status = FindProcess(call, &process, nullptr);
   if (!status.ok() && status.error_code() != grpc::NOT_FOUND) return status;
   // After the lookup, because the owner confirms before it exits.
-  if (ReleaseMarkers(context_.config).IsReleased(request->fork_id() + kConfirmationMarkerSuffix)) {
+  const ReleaseMarkers markers(context_.config);
+  const std::string marker_name = request->fork_id() + kConfirmationMarkerSuffix;
+  if (markers.IsReleased(marker_name)) {
     reply->set_state(proto::ReadOwnerStateReply::CONFIRMED);
   } else if (!status.ok()) {
-    reply->set_state(proto::ReadOwnerStateReply::EXITED);
+    // A boot deletes the marker, and a container may lack its directory.
+    const bool could_confirm =
+        !request->owner().is_in_container() && markers.ListForkIds().contains(marker_name);
+    reply->set_state(could_confirm ? proto::ReadOwnerStateReply::EXITED
+                                   : proto::ReadOwnerStateReply::LOST);
   }
   return grpc::Status::OK;
 }
@@ -195,6 +212,19 @@ grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,
     if (participant->HasUnreadResult()) reply->add_unread_fork_ids(participant->GetForkId());
   }
   return grpc::Status::OK;
+}
+
+grpc::Status ControlService::CheckUnlistedResults(
+    grpc::ServerContext* /*call*/, const proto::CheckUnlistedResultsRequest* /*request*/,
+    proto::EmptyReply* /*reply*/) {
+  const auto paths = FindUnlistedResults(context_.data_directory, context_.forks.GetEtcdClient());
+  if (!paths.ok() || paths->empty()) return ToGrpcStatus(paths.status());
+  return {grpc::FAILED_PRECONDITION,
+          absl::StrFormat(
+              "%s can be shut down, but its disk has %d results that etcd does not list and that a "
+              "drain cannot move, such as %s. A restore from a newer backup would need them. Move "
+              "them to other storage or delete them, and repeat the command",
+              context_.this_host.name(), paths->size(), paths->front().string())};
 }
 
 absl::Status ControlService::CheckIsNotDrained() {

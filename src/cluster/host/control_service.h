@@ -49,6 +49,9 @@ class ControlService final : public proto::Control::Service {
   grpc::Status ReadTaskDemand(grpc::ServerContext* call,
                               const proto::ReadTaskDemandRequest* request,
                               proto::TaskDemand* reply) override;
+  grpc::Status ReadLaunchFailure(grpc::ServerContext* call,
+                                 const proto::ReadLaunchFailureRequest* request,
+                                 proto::LaunchFailure* reply) override;
   grpc::Status FindProcess(grpc::ServerContext* call, const proto::FindProcessRequest* request,
                            proto::EmptyReply* reply) override;
   grpc::Status ReadOwnerState(grpc::ServerContext* call,
@@ -56,6 +59,9 @@ class ControlService final : public proto::Control::Service {
                               proto::ReadOwnerStateReply* reply) override;
   grpc::Status AnnounceDrain(grpc::ServerContext* call, const proto::AnnounceDrainRequest* request,
                              proto::AnnounceDrainReply* reply) override;
+  grpc::Status CheckUnlistedResults(grpc::ServerContext* call,
+                                    const proto::CheckUnlistedResultsRequest* request,
+                                    proto::EmptyReply* reply) override;
 
  private:
   // A coordinator can have chosen this host before the drain.

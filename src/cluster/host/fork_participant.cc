@@ -212,6 +212,16 @@ void ForkParticipant::CloseParent() {
   if (parent_ != nullptr) parent_->CloseHandle();
 }
 
+void ForkParticipant::RecordLaunchFailure(std::string abort_reason) {
+  const absl::MutexLock lock(&mutex_);
+  abort_reason_ = std::move(abort_reason);
+}
+
+std::optional<std::string> ForkParticipant::GetLaunchFailure() const {
+  const absl::MutexLock lock(&mutex_);
+  return abort_reason_;
+}
+
 void ForkParticipant::RecordParentExitStatus(const GuestProcess& process, int exit_status) {
   const absl::MutexLock lock(&mutex_);
   if (parent_ != nullptr && process.MayActAs(parent_->GetProcess())) {

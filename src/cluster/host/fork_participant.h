@@ -54,6 +54,9 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   // Makes `process` member 0 on this host until CloseParent or its exit.
   void AttachParent(const GuestProcess& process, const MemberIdentity& identity);
   void CloseParent();
+  // States that the fork will never be committed, which can precede the abort in etcd.
+  void RecordLaunchFailure(std::string abort_reason);
+  std::optional<std::string> GetLaunchFailure() const;
   // No effect unless `process` is the parent.
   void RecordParentExitStatus(const GuestProcess& process, int exit_status);
   // True if the parent holds its handle on this host, and has or can get a result to read.
@@ -92,6 +95,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(release_mutex_);
   int reference_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_ending_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<std::string> abort_reason_ ABSL_GUARDED_BY(mutex_);
   uint64_t highest_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   // Postponed by each heartbeat.
   std::optional<TimePoint> watch_start_time_ ABSL_GUARDED_BY(mutex_);

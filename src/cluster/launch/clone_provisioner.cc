@@ -161,21 +161,27 @@ absl::Status CloneProvisioner::RunSelector(HostSelector::Stage goal) {
   return absl::CancelledError("the fork was cancelled");
 }
 
+TimePoint CloneProvisioner::GetReadDeadline() const {
+  if (request_.queue_deadline >= request_.deadline) return request_.deadline;
+  return std::min(request_.deadline,
+                  std::max(request_.queue_deadline, Clock::now()) + kStoreFailoverTimeout);
+}
+
 // A new fork fails if the hosts are too few, and a healthy host is unlisted until the renewal that
 // follows the expiry of its lease.
 absl::StatusOr<Placement> CloneProvisioner::WaitForPlacement() const {
-  auto placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+  auto placement = PlaceOnLiveHosts(context_, request_.placement, GetReadDeadline());
   const auto lacks_hosts = [&] {
     return placement.ok() && placement->candidates.size() < request_.min_clone_count;
   };
   if (!request_.may_queue || image_ != nullptr || !lacks_hosts()) return placement;
-  const auto known_hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(request_.deadline);
+  const auto known_hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(GetReadDeadline());
   if (!known_hosts.ok() || std::ranges::all_of(*known_hosts, &KnownHost::is_up)) return placement;
   const TimePoint now = Clock::now();
   const TimePoint end_time = now + std::min(kRenewalTimeout, (request_.deadline - now) / 2);
   while (lacks_hosts() && Clock::now() < end_time) {
     std::this_thread::sleep_for(kPlacementRetryInterval);
-    placement = PlaceOnLiveHosts(context_, request_.placement, request_.deadline);
+    placement = PlaceOnLiveHosts(context_, request_.placement, GetReadDeadline());
   }
   return placement;
 }
@@ -198,7 +204,7 @@ void CloneProvisioner::SupplyPlacement() {
 
 // Counts the hosts that are down too. An elastic fork waits for them in the queue.
 bool CloneProvisioner::CanKnownHostsSuffice() const {
-  auto hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(request_.deadline);
+  auto hosts = HostCatalog(context_.forks.GetEtcdClient()).ListHosts(GetReadDeadline());
   if (!hosts.ok()) return false;
   std::vector<proto::HostRecord> records;
   for (KnownHost& host : *hosts) {

@@ -15,6 +15,8 @@
 
 namespace flockfork {
 
+inline constexpr Duration kStoreFailoverTimeout = 5s;
+
 struct ProvisioningRequest {
   std::string fork_id;
   uint64_t epoch = 0;
@@ -25,6 +27,8 @@ struct ProvisioningRequest {
   // If set, only its hosts are asked, and it limits clone_count.
   std::optional<proto::HostGrant> grant;
   TimePoint deadline;
+  // After this time, a read of etcd gets kStoreFailoverTimeout instead of `deadline`.
+  TimePoint queue_deadline = TimePoint::max();
   bool may_queue = false;  // These two are the HostSelector::Options.
   bool is_elastic = false;
   bool waits_for_draining_hosts = false;
@@ -78,6 +82,7 @@ class CloneProvisioner final : private HostSelectorIo {
  private:
   absl::Status RunSelector(HostSelector::Stage goal);
   void WaitForCancellations();
+  TimePoint GetReadDeadline() const;
   absl::StatusOr<Placement> WaitForPlacement() const;
   void SupplyPlacement();
   bool CanKnownHostsSuffice() const;

@@ -101,6 +101,7 @@ absl::Status ForkLaunch::RunSequence(PendingImage& pending) {
   FF_RETURN_IF_ERROR(placement);
   FF_ASSIGN_OR_RETURN(task_source_, FindTaskSource(context_, record_.task_queue_id(),
                                                    request_.task_host_name, deadline_));
+  if (task_source_.queue_id() != 0) *record_.mutable_task_queue_host() = task_source_.host();
   if (record_.is_elastic()) {
     FF_RETURN_IF_ERROR(callbacks_.announce_commit());
     JoinFork();
@@ -148,6 +149,7 @@ std::vector<proto::HostReference> ForkLaunch::PlaceClones() {
                                     .memory_bytes = summary_.memory_bytes,
                                     .placement = std::move(placement),
                                     .deadline = deadline_,
+                                    .queue_deadline = GetQueueDeadline(),
                                     .may_queue = true,
                                     .is_elastic = record_.is_elastic(),
                                     .waits_for_draining_hosts = waits_for_draining_hosts,
@@ -174,6 +176,13 @@ absl::StatusOr<ForkState> ForkLaunch::StartClones(const proto::PageGroup& group)
   FF_ASSIGN_OR_RETURN(const auto hosts,
                       provisioner_->RestoreClones(*image_, group, writer_.GetRevision()));
   RecordStep("restored");
+
+  // A fork that has its hosts outlasts its queue timeout only if etcd answers, because the timeout
+  // cannot be reported while a commit is in flight.
+  if (record_.is_elastic() && Clock::now() >= GetQueueDeadline()) {
+    FF_RETURN_IF_ERROR(
+        context_.forks.ReadFork(GetForkId(), Clock::now() + kStoreFailoverTimeout).status());
+  }
 
   // 3. Assign the IDs, and commit the member list.
   if (!has_reported_success_) FF_RETURN_IF_ERROR(callbacks_.announce_commit());
@@ -320,6 +329,7 @@ void ForkLaunch::RecordStep(const char* name) {
 void ForkLaunch::AbortFork(const absl::Status& cause) {
   GetMetrics().forks_failed.Increment();
   spdlog::warn("fork_id={}{} failed: {}", GetForkId(), timeline_, cause.ToString());
+  if (participant_ != nullptr) participant_->RecordLaunchFailure(std::string(cause.message()));
   // No commit is possible any more, so the parent waits for the cleanup only if that ends before
   // deadline_ even when a host and etcd do not answer.
   constexpr Duration kMaxCleanupDuration =

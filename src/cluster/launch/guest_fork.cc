@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "base/thread_start.h"
+#include "cluster/container_id.h"
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/guest_capture.h"
 #include "cluster/launch/parent_history.h"
@@ -64,6 +65,7 @@ absl::Status GuestFork::InspectGuest(ImageSummary& summary) {
   proto::ForkRecord& record = launch_request_.record;
   FF_ASSIGN_OR_RETURN(const GuestSummary guest_summary, guest_.ReadSummary());
   FF_ASSIGN_OR_RETURN(*record.mutable_parent_start_id(), guest_.ReadStartId());
+  FF_ASSIGN_OR_RETURN(*record.mutable_container_id(), ReadContainerId(table_, guest_));
   summary = {.command = guest_summary.command,
              .memory_bytes = guest_summary.memory_bytes,
              .affinity_key = ComputeAffinityKey(guest_.uid, guest_summary)};

@@ -35,8 +35,16 @@ absl::Status LaunchRecordWriter::CreateRecord(std::span<const proto::HostReferen
   const absl::Status room = StoreQuota(context_.forks.GetEtcdClient()).CheckRoomForFork(deadline);
   if (absl::IsResourceExhausted(room)) return MakeGuestError(ENOSPC, room.message());
   may_have_record_ = room.ok();
-  const absl::StatusOr<int64_t> revision =
+  absl::StatusOr<int64_t> revision =
       room.ok() ? WriteRecord(record, /*expected_revision=*/0, deadline) : room;
+  // The outcome is unknown before `deadline` if the lease expires after a try without a response.
+  while (room.ok() && absl::IsUnavailable(revision.status()) && Clock::now() < deadline) {
+    revision = WriteRecord(record, /*expected_revision=*/0, deadline);
+  }
+  if (absl::IsAborted(revision.status())) {  // That try has taken effect.
+    const auto state = context_.forks.ReadFork(record.fork_id(), deadline);
+    if (state.ok() && IsLaunching(state->record)) revision = state->record_revision;
+  }
   if (!revision.ok()) {
     return MakeGuestError(
         ETIMEDOUT,

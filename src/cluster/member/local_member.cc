@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "cluster/member/task_outcome_check.h"
 #include "results/replica_file.h"
 #include "results/replica_placement.h"
 #include "store/fork_store.h"
@@ -64,9 +65,22 @@ absl::StatusOr<uint32_t> LocalMember::ReadCloneCount() {
 
 absl::Status LocalMember::UpdateRecord(const ForkStore::MemberMutation& mutate,
                                        TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const ForkState state,
-                      context_.forks.UpdateKnownMember(identity_.fork_id, *view_->GetState(),
-                                                       identity_.member_id, mutate, deadline));
+  const auto mutate_and_confirm = [&](const proto::ForkRecord& fork, proto::MemberRecord& member) {
+    const bool was_final = IsFinal(member);
+    absl::StatusOr<bool> is_changed = mutate(fork, member);
+    if (is_changed.value_or(false) && !was_final &&
+        MayFailFork(*view_->GetState(), identity_.member_id, member)) {
+      // Not repeated after a failure, which can take all the time until `deadline`.
+      is_task_outcome_unconfirmed_ =
+          is_task_outcome_unconfirmed_ || !ConfirmTaskOutcome(context_.channels, fork);
+      member.set_is_task_outcome_unconfirmed(is_task_outcome_unconfirmed_);
+    }
+    return is_changed;
+  };
+  FF_ASSIGN_OR_RETURN(
+      const ForkState state,
+      context_.forks.UpdateKnownMember(identity_.fork_id, *view_->GetState(), identity_.member_id,
+                                       mutate_and_confirm, deadline));
   view_->ApplyMembers(state);
   return absl::OkStatus();
 }

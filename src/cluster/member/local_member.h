@@ -72,6 +72,7 @@ class LocalMember {
   const ClusterContext& context_;
   const MemberIdentity identity_;
   const bool stdout_is_result_;
+  std::atomic<bool> is_task_outcome_unconfirmed_ = false;
   const std::shared_ptr<ForkView> view_;
   Messenger messenger_;
   MemberBarrier barrier_;

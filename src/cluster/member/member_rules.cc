@@ -49,7 +49,11 @@ void AddEarlierAttempt(const AttemptOutcome& outcome, int64_t now_unix_us, Membe
 }  // namespace
 
 bool IsFenced(const proto::ForkRecord& fork, const MemberRecord& member, uint32_t attempt) {
-  if (fork.is_killed() || member.attempt() > attempt) return true;
+  return fork.is_killed() || HasAttemptEnded(member, attempt);
+}
+
+bool HasAttemptEnded(const MemberRecord& member, uint32_t attempt) {
+  if (member.attempt() > attempt) return true;
   return member.attempt() == attempt &&
          (member.state() == MemberRecord::FAILED || member.has_exited());
 }
@@ -76,6 +80,12 @@ void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, in
   }
   member.set_ended_unix_us(now_unix_us);
   member.set_has_exited(true);
+}
+
+bool MayFailFork(const ForkState& state, uint32_t member_id, const MemberRecord& member) {
+  if (member_id == kParentId || !IsFinal(member)) return false;
+  if (member_id < state.members.size() && IsFinal(state.members[member_id])) return false;
+  return member.state() == MemberRecord::FAILED || state.CountClones(MemberRecord::FAILED) > 0;
 }
 
 absl::Status CheckCommitAllowed(const MemberRecord& member, uint32_t attempt) {

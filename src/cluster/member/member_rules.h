@@ -44,7 +44,9 @@ inline bool MayRunClones(const ForkState& state) {
                              : !state.HasEnded();
 }
 
-// True if `attempt` must have no process: it is superseded, failed, written off or killed.
+// True if `attempt` is superseded, failed or written off.
+bool HasAttemptEnded(const proto::MemberRecord& member, uint32_t attempt);
+// True if `attempt` must have no process: it has ended, or the fork is killed.
 bool IsFenced(const proto::ForkRecord& fork, const proto::MemberRecord& member, uint32_t attempt);
 
 // How the process of an attempt ended.
@@ -63,6 +65,9 @@ struct AttemptOutcome {
 // fork starts twice. Task crashes never count.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
+
+// True if writing `member` makes a clone of `state` final, and that or another one has failed.
+bool MayFailFork(const ForkState& state, uint32_t member_id, const proto::MemberRecord& member);
 
 // Makes `result` the member's only result. Returns -EALREADY or -ESTALE as a guest error if it
 // cannot be, and leaves `member` unchanged.

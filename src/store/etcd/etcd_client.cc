@@ -1,10 +1,10 @@
 #include "store/etcd/etcd_client.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <thread>
 
 #include "base/random.h"
@@ -12,6 +12,7 @@
 #include "metrics/metrics.h"
 #include "proto/etcd.grpc.pb.h"
 #include "rpc/status.h"
+#include "store/etcd/etcd_requests.h"
 #include "store/etcd/etcd_watcher.h"
 #include "store/etcd/response_check.h"
 
@@ -23,12 +24,11 @@ constexpr Duration kFirstTryTimeout = 1s;
 constexpr Duration kRoundDelay = 50ms;
 // A confirmation gets this much longer than twice the duration of the call that it confirms.
 constexpr Duration kMinConfirmationTimeout = 400ms;
-// Each further member gets a quarter of the caller's time, up to this.
-constexpr Duration kFurtherConfirmationTimeout = 5s;
-constexpr Duration kConfirmationBackoff = 5s;
+// That timeout doubles with each member that exceeds it, up to this.
+constexpr Duration kMaxConfirmationTimeout = 5s;
+constexpr Duration kMajorityLossTimeout = 10s;
 constexpr char kRollbackMessage[] = "etcd has returned to an earlier state";
-constexpr char kUnconfirmedMessage[] =
-    "no second member confirmed its response before the deadline";
+constexpr char kUnconfirmedMessage[] = "no majority of the members confirmed its response";
 
 // etcd also reports transient conditions as FailedPrecondition ("not leader") and as
 // ResourceExhausted ("too many requests"). It can apply a write and still answer "space exceeded".
@@ -46,6 +46,13 @@ absl::Status CallUnary(Stub& stub,
   return FromGrpcStatus((stub.*method)(&context, request, &response));
 }
 
+bool IsReadOnly(const etcd::RangeRequest& /*request*/) { return true; }
+
+bool IsReadOnly(const etcd::TxnRequest& request) {
+  return std::ranges::all_of(request.on_success(), &etcd::Operation::has_range) &&
+         std::ranges::all_of(request.on_failure(), &etcd::Operation::has_range);
+}
+
 }  // namespace
 
 void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline) {
@@ -60,13 +67,18 @@ struct EtcdClient::Member {
         keys(channel),
         leases(channel) {}
 
-  // After a timeout, a member is asked only to resolve a contradiction, until it is connected
-  // again. A host that reaches a single member would otherwise wait in every call.
-  bool IsInBackoff() const {
-    const TimePoint end_time = backoff_end_time;
-    return end_time != TimePoint::min() &&
-           (Clock::now() < end_time ||
-            channel->GetState(/*try_to_connect=*/true) != GRPC_CHANNEL_READY);
+  // Returns at `end_time`. gRPC advances a reconnection only while some thread waits inside it. A
+  // call on a disconnected channel fails without waiting, so retries alone would never connect.
+  void ConnectUntil(TimePoint end_time) const {
+    channel->WaitForConnected(ToGrpcDeadline(end_time));
+    std::this_thread::sleep_until(end_time);
+  }
+
+  void RecordTerm(const etcd::ResponseHeader& header) {
+    uint64_t known_term = term;
+    while (known_term < header.raft_term() &&
+           !term.compare_exchange_weak(known_term, header.raft_term())) {
+    }
   }
 
   // Returns whether this member confirms the response.
@@ -76,7 +88,10 @@ struct EtcdClient::Member {
       etcd::TxnResponse response;
       const absl::Status status = CallUnary(keys, &etcd::KV::Stub::Txn,
                                             check.MakeRequest(is_serializable), response, deadline);
-      if (status.ok()) return check.IsConfirmedBy(response);
+      if (status.ok()) {
+        RecordTerm(response.header());
+        return check.IsConfirmedBy(response);
+      }
       if (!absl::StrContains(status.message(), "future revision")) return status;
     }
     return false;
@@ -86,7 +101,7 @@ struct EtcdClient::Member {
   std::shared_ptr<grpc::Channel> channel;
   etcd::KV::Stub keys;
   etcd::Lease::Stub leases;
-  std::atomic<TimePoint> backoff_end_time = TimePoint::min();
+  std::atomic<uint64_t> term = 0;  // The member has applied an entry of this Raft term.
 };
 
 absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(
@@ -112,22 +127,49 @@ EtcdClient::EtcdClient()
 
 EtcdClient::~EtcdClient() { watcher_->StopThread(); }
 
+// Before etcd 3.4.42, a deposed leader can grant a linearizable read that misses the writes of its
+// successor. A majority has applied each confirmed write, so one member of any majority reports a
+// term that is at least that of the write. A read is therefore current if `source` had reached the
+// highest reported term before the request, since it ignores the leaders of earlier terms.
+template <typename Request, typename Response>
+absl::Status EtcdClient::CallAndConfirm(Member& source, const Request& request,
+                                        const Response& response,
+                                        const std::function<absl::Status()>& send_request,
+                                        TimePoint deadline) {
+  while (true) {
+    const uint64_t previous_term = source.term;
+    const TimePoint start_time = Clock::now();
+    FF_RETURN_IF_ERROR(send_request());
+    source.RecordTerm(response.header());
+    FF_ASSIGN_OR_RETURN(
+        const uint64_t witness_term,
+        ConfirmResponse(source, ResponseCheck(request, response), start_time, deadline));
+    // Terms of different clusters are not comparable, and CheckForRollback refuses the response.
+    const bool is_other_cluster = cluster_id_ != 0 && cluster_id_ != response.header().cluster_id();
+    const uint64_t source_term = source.term;
+    if (!IsReadOnly(request) || is_other_cluster) return absl::OkStatus();
+    if (source_term < witness_term) return absl::UnavailableError("it has missed an election");
+    if (source_term == previous_term) return absl::OkStatus();
+  }
+}
+
 absl::StatusOr<etcd::RangeResponse> EtcdClient::ReadRange(const etcd::RangeRequest& request,
                                                           TimePoint deadline) {
   etcd::RangeResponse response;
   const int64_t expected_revision = request.serializable() ? 0 : GetKnownRevision();
   const auto read = [&](Member& member, TimePoint try_deadline) {
-    const TimePoint start_time = Clock::now();
-    FF_RETURN_IF_ERROR(
-        CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline));
-    if (request.serializable()) return absl::OkStatus();
-    return ConfirmResponse(member, ResponseCheck(request, response), start_time, deadline);
+    const auto send_request = [&] {
+      return CallUnary(member.keys, &etcd::KV::Stub::Range, request, response, try_deadline);
+    };
+    return request.serializable()
+               ? send_request()
+               : CallAndConfirm(member, request, response, send_request, deadline);
   };
   FF_RETURN_IF_ERROR(CallWithFailover(deadline, read));
   // The unconfirmed revision of a damaged member would make the others look rolled back.
   etcd::ResponseHeader header = response.header();
   if (request.serializable()) header.clear_revision();
-  FF_RETURN_IF_ERROR(CheckForRollback(header, expected_revision));
+  FF_RETURN_IF_ERROR(CheckForRollback(header, expected_revision, deadline));
   return response;
 }
 
@@ -136,18 +178,16 @@ absl::StatusOr<EtcdClient::TransactionResult> EtcdClient::RunTransaction(
   TransactionResult result;
   const int64_t expected_revision = GetKnownRevision();
   const absl::Status status = CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
-    const TimePoint start_time = Clock::now();
+    const auto send_request = [&] {
+      return CallUnary(member.keys, &etcd::KV::Stub::Txn, request, result.response, try_end);
+    };
     absl::Status try_status =
-        CallUnary(member.keys, &etcd::KV::Stub::Txn, request, result.response, try_end);
-    if (try_status.ok()) {
-      try_status =
-          ConfirmResponse(member, ResponseCheck(request, result.response), start_time, deadline);
-    }
+        CallAndConfirm(member, request, result.response, send_request, deadline);
     if (!try_status.ok() && !IsPermanent(try_status)) result.was_retried = true;
     return try_status;
   });
   if (status.ok()) {
-    FF_RETURN_IF_ERROR(CheckForRollback(result.response.header(), expected_revision));
+    FF_RETURN_IF_ERROR(CheckForRollback(result.response.header(), expected_revision, deadline));
     return result;
   }
   // A refusal of the last try says nothing about the earlier ones.
@@ -210,12 +250,7 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
       ReportFailure(selection);
     }
     if (++try_count % members_.size() == 0) {
-      const TimePoint retry_time =
-          std::min(deadline, Clock::now() + (round_number + 1) * kRoundDelay);
-      // gRPC advances a reconnection only while some thread waits inside it. A call on a
-      // disconnected channel fails without waiting, so retries alone would never connect.
-      member.channel->WaitForConnected(ToGrpcDeadline(retry_time));
-      std::this_thread::sleep_until(retry_time);
+      member.ConnectUntil(std::min(deadline, Clock::now() + (round_number + 1) * kRoundDelay));
     }
   }
   return absl::UnavailableError(
@@ -223,35 +258,53 @@ absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) 
                    "); check that a majority of its members runs with the pool's certificates"));
 }
 
-absl::Status EtcdClient::ConfirmResponse(const Member& source, const ResponseCheck& check,
-                                         TimePoint start_time, TimePoint deadline) {
+absl::StatusOr<uint64_t> EtcdClient::ConfirmResponse(const Member& source,
+                                                     const ResponseCheck& check,
+                                                     TimePoint start_time, TimePoint deadline) {
+  std::deque<size_t> pending_indexes;
+  for (size_t first_index = witness_index_, step = 0; step < members_.size(); ++step) {
+    const size_t index = (first_index + step) % members_.size();
+    if (members_[index].get() != &source) pending_indexes.push_back(index);
+  }
   Duration timeout = kMinConfirmationTimeout + 2 * (Clock::now() - start_time);
-  const size_t first_index = witness_index_;
-  absl::Status status;
-  for (size_t index = first_index; index < first_index + members_.size(); ++index) {
-    Member& witness = *members_[index % members_.size()];
-    if (&witness == &source) continue;
-    const TimePoint end_time = Clock::now() + timeout;
-    timeout = std::max(timeout, std::min((deadline - start_time) / 4, kFurtherConfirmationTimeout));
-    if (status.ok() && witness.IsInBackoff()) continue;
-    const absl::StatusOr<bool> is_confirmed = witness.RunCheck(check, std::min(deadline, end_time));
-    if (is_confirmed.ok()) witness.backoff_end_time = TimePoint::min();
-    if (is_confirmed.value_or(false)) return absl::OkStatus();
-    witness_index_ = (index + 1) % members_.size();
-    if (is_confirmed.ok()) {
-      status = absl::DataLossError("its data differs from that of " + witness.endpoint);
+  uint64_t highest_term = 0;
+  absl::Status contradiction;
+  for (size_t missing_count = members_.size() / 2, try_count = 0; missing_count > 0; ++try_count) {
+    const bool has_asked_all = try_count >= members_.size() - 1;
+    if (has_asked_all) FF_RETURN_IF_ERROR(contradiction);
+    if (Clock::now() >= deadline) {
+      TimePoint never = TimePoint::max();
+      unconfirmed_since_.compare_exchange_strong(never, start_time);
+      return absl::UnavailableError(kUnconfirmedMessage);
+    }
+    const size_t index = pending_indexes.front();
+    pending_indexes.pop_front();
+    Member& witness = *members_[index];
+    if (has_asked_all) witness.ConnectUntil(std::min(deadline, Clock::now() + kRoundDelay));
+    const absl::StatusOr<bool> is_confirmed =
+        witness.RunCheck(check, std::min(deadline, Clock::now() + timeout));
+    if (is_confirmed.value_or(false)) {
+      highest_term = std::max(highest_term, witness.term.load());
+      if (missing_count-- == members_.size() / 2) witness_index_ = index;
+    } else if (is_confirmed.ok()) {
+      contradiction = absl::DataLossError("its data differs from that of " + witness.endpoint);
       spdlog::warn("etcd members {} and {} have different data", source.endpoint, witness.endpoint);
-    } else if (absl::IsDeadlineExceeded(is_confirmed.status())) {
-      if (deadline < end_time) return absl::UnavailableError(kUnconfirmedMessage);
-      witness.backoff_end_time = Clock::now() + kConfirmationBackoff;
+    } else if (absl::IsOutOfRange(is_confirmed.status())) {
+      return absl::UnavailableError(kUnconfirmedMessage);  // The revision has been compacted.
+    } else {
+      pending_indexes.push_back(index);
+      witness_index_ = (index + 1) % members_.size();
+      if (absl::IsDeadlineExceeded(is_confirmed.status())) {
+        timeout = std::max(timeout, std::min(2 * timeout, kMaxConfirmationTimeout));
+      }
     }
   }
-  if (!status.ok() || members_.size() == 1) return status;
-  // No other member has answered. One that does so later can have the intact record.
-  const etcd::KeyValue* const entry = check.FindDamagedEntry();
-  if (entry == nullptr) return absl::OkStatus();
-  return absl::DataLossError(
-      absl::StrCat("its record of key ", absl::CHexEscape(entry->key()), " has a wrong checksum"));
+  unconfirmed_since_ = TimePoint::max();
+  return highest_term;
+}
+
+bool EtcdClient::IsCutOffFromMajority() const {
+  return unconfirmed_since_.load() < Clock::now() - kMajorityLossTimeout;
 }
 
 bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,
@@ -268,8 +321,21 @@ bool EtcdClient::UpdateKnownRevision(const etcd::ResponseHeader& header,
   return header.revision() >= expected_revision;
 }
 
-absl::Status EtcdClient::CheckForRollback(const etcd::ResponseHeader& header,
-                                          int64_t expected_revision) {
+absl::Status EtcdClient::CheckForRollback(etcd::ResponseHeader header, int64_t expected_revision,
+                                          TimePoint deadline) {
+  // A stale read must not end the daemon. A request that passes through etcd's log cannot be stale.
+  if (header.revision() < expected_revision && header.cluster_id() == cluster_id_) {
+    etcd::TxnRequest barrier;
+    *barrier.add_on_success() = MakeBarrier();
+    etcd::TxnResponse response;
+    FF_RETURN_IF_ERROR(CallWithFailover(deadline, [&](Member& member, TimePoint try_end) {
+      return CallUnary(member.keys, &etcd::KV::Stub::Txn, barrier, response, try_end);
+    }));
+    header = response.header();
+    if (header.revision() >= expected_revision) {
+      return absl::UnavailableError("etcd is unavailable (a member has sent a stale response)");
+    }
+  }
   if (!UpdateKnownRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
     spdlog::critical("{}: its revision was {} in cluster {:x} and is now {} in cluster {:x}",
                      kRollbackMessage, expected_revision, cluster_id_.load(), header.revision(),

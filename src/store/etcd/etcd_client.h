@@ -27,8 +27,8 @@ void PrepareEtcdCall(grpc::ClientContext& context, TimePoint deadline);
 // fails or takes more than about 1 s. Calls are retried until their deadline, and then fail with
 // Unavailable. Thread-safe.
 //
-// etcd's database has no checksums, and each member evaluates a transaction by itself. So a second
-// member must confirm each linearizable read and each transaction, unless no other one answers.
+// etcd's database has no checksums, and each member evaluates a transaction by itself. So the
+// response to a linearizable read or a transaction counts only once a majority agrees on it.
 class EtcdClient {
  public:
   struct TransactionResult {
@@ -66,6 +66,9 @@ class EtcdClient {
   // `read_quota` returns etcd's quota in bytes, for StoreQuota. Set it before the first call.
   void SetQuotaReader(std::function<int64_t()> read_quota) { read_quota_ = std::move(read_quota); }
 
+  // True if some member answers, but no majority has confirmed any response for 10 s.
+  bool IsCutOffFromMajority() const;
+
   EtcdWatcher& GetWatcher() { return *watcher_; }
 
  private:
@@ -78,14 +81,21 @@ class EtcdClient {
   EtcdClient();
   // Repeats `call` until it succeeds, fails permanently or `deadline` passes.
   absl::Status CallWithFailover(TimePoint deadline, const Call& call);
-  // Returns DataLoss if another member contradicts the response of `source` and none confirms it,
-  // or if none answers and a record in the response has a wrong checksum.
+  // Has `send_request` fill `response` from `source`, and confirms that. Repeats a read that a
+  // deposed leader may have answered.
+  template <typename Request, typename Response>
+  absl::Status CallAndConfirm(Member& source, const Request& request, const Response& response,
+                              const std::function<absl::Status()>& send_request,
+                              TimePoint deadline);
+  // Returns the highest Raft term of the members that, with `source`, form a majority for its
+  // response. Returns DataLoss if there is no such majority and a member contradicts it.
   // `start_time` is that of the call of `source`.
-  absl::Status ConfirmResponse(const Member& source, const ResponseCheck& check,
-                               TimePoint start_time, TimePoint deadline);
+  absl::StatusOr<uint64_t> ConfirmResponse(const Member& source, const ResponseCheck& check,
+                                           TimePoint start_time, TimePoint deadline);
   // Returns false if `header` is older than `expected_revision`, or from another cluster.
   bool UpdateKnownRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
-  absl::Status CheckForRollback(const etcd::ResponseHeader& header, int64_t expected_revision);
+  absl::Status CheckForRollback(etcd::ResponseHeader header, int64_t expected_revision,
+                                TimePoint deadline);
 
   // The member in use is member number GetSelection() modulo the member count.
   uint64_t GetSelection() const { return selection_; }
@@ -99,6 +109,7 @@ class EtcdClient {
   std::atomic<size_t> witness_index_;     // Of the member that ConfirmResponse asks first.
   std::atomic<uint64_t> cluster_id_ = 0;  // Of the first response.
   std::atomic<int64_t> known_revision_ = 0;
+  std::atomic<TimePoint> unconfirmed_since_ = TimePoint::max();
   std::atomic<bool> is_rolled_back_ = false;
   std::function<void()> on_rollback_ = [] {};
   std::function<int64_t()> read_quota_ = [] { return INT64_MAX; };

@@ -11,6 +11,7 @@
 #include "store/etcd/etcd_watcher.h"
 #include "store/fork_store.h"
 #include "store/schema.h"
+#include "store/testing/fake_etcd.h"
 #include "store/testing/test_etcd.h"
 
 namespace flockfork {
@@ -176,7 +177,7 @@ TEST(EtcdClientTest, WatchesOmitAnOutcomeThatOnlyADamagedMemberHasAccepted) {
   EXPECT_TRUE(WaitUntil([&] { return current_view_count == clients.size(); }));
 }
 
-TEST(EtcdClientTest, OnlyMemberThatAnswersCannotChangeARecordOrItsKey) {
+TEST(EtcdClientTest, OnlyMemberCannotChangeARecordOrItsKey) {
   TestEtcd etcd;
   for (const char* fork_id : {"aaaa", "bbbb", "cccc"}) {
     proto::ForkRecord record = MakeTestRecord(fork_id, 1);
@@ -187,28 +188,55 @@ TEST(EtcdClientTest, OnlyMemberThatAnswersCannotChangeARecordOrItsKey) {
   etcd.DamageDatabase(0, "intact-aaaa", "broken-aaaa");
   etcd.DamageDatabase(0, GetRecordKey("bbbb"), GetRecordKey("dddd"));
   etcd.RestartMember(0);
-  const auto client = GetValue(EtcdClient::Create(
-      etcd.GetChannels(), {etcd.GetEndpoints()[0], PickLoopbackAddress() + ":1"}));
-  GetValue(ForkStore(*client).ReadFork("cccc", GetTestDeadline()));
+  GetValue(ForkStore(etcd.GetClient()).ReadFork("cccc", GetTestDeadline()));
   for (const char* fork_id : {"aaaa", "dddd"}) {
-    // The other endpoint could still provide the record.
-    EXPECT_EQ(ForkStore(*client).ReadFork(fork_id, Clock::now() + 1s).status().code(),
-              absl::StatusCode::kUnavailable);
     EXPECT_THAT(
         ForkStore(etcd.GetClient()).ReadFork(fork_id, GetTestDeadline()).status().ToString(),
         HasSubstr("is corrupt"));
   }
 }
 
-TEST(EtcdClientTest, WorksIfOnlyOneEndpointAnswers) {
+TEST(EtcdClientTest, AnswerOfAMinorityIsNoAnswer) {
   TestEtcd etcd;
   const TestEtcd paused_etcd;
   paused_etcd.SignalMember(0, SIGSTOP);
   const auto client = GetValue(EtcdClient::Create(
       etcd.GetChannels(),
       {etcd.GetEndpoints()[0], paused_etcd.GetEndpoints()[0], PickLoopbackAddress() + ":1"}));
-  RunOperation(*client, MakePut("/a/1", "value"));
-  EXPECT_TRUE(Mirror(*client).WaitForValues({{"/a/1", "value"}}));
+  EXPECT_EQ(RunOperations(*client, {MakePut("/a/1", "value")}, Clock::now() + 3s).status().code(),
+            absl::StatusCode::kUnavailable);
+  EXPECT_EQ(client->ReadRange(MakeKeyRead("/a/1"), Clock::now() + 3s).status().code(),
+            absl::StatusCode::kUnavailable);
+}
+
+TEST(EtcdClientTest, RepeatsAReadThatADeposedLeaderHasGranted) {
+  FakeEtcd etcd;
+  const auto read_revision = [&] {
+    return GetValue(etcd.GetClient().ReadRange(MakeKeyRead("/a"), GetTestDeadline()))
+        .header()
+        .revision();
+  };
+  EXPECT_EQ(read_revision(), 1);
+  // The stale response has the former term, and then the new one.
+  for (const bool has_new_term : {false, true}) {
+    etcd.stale_revision = etcd.revision++;
+    etcd.stale_term = etcd.term++ + (has_new_term ? 1 : 0);
+    EXPECT_EQ(read_revision(), etcd.revision);
+  }
+}
+
+TEST(EtcdClientTest, StaleReadIsNoRollback) {
+  FakeEtcd etcd;
+  const auto read_key = [&] {
+    return etcd.GetClient().ReadRange(MakeKeyRead("/a"), GetTestDeadline()).status().code();
+  };
+  etcd.revision = 5;
+  EXPECT_EQ(read_key(), absl::StatusCode::kOk);
+  etcd.stale_revision = 4;
+  EXPECT_EQ(read_key(), absl::StatusCode::kUnavailable);
+  EXPECT_EQ(read_key(), absl::StatusCode::kOk);
+  etcd.revision = 4;
+  EXPECT_EQ(read_key(), absl::StatusCode::kDataLoss);
 }
 
 TEST(EtcdClientTest, NamesEtcdWhenItHasNoQuorum) {

@@ -46,6 +46,8 @@ etcd::Operation MakePut(const std::string& key, std::string value, int64_t lease
   return operation;
 }
 
+etcd::Operation MakeBarrier() { return MakeDelete("/flockfork/barrier"); }
+
 etcd::Operation MakeDelete(const std::string& key) {
   etcd::Operation operation;
   operation.mutable_delete_range()->set_key(key);

@@ -23,6 +23,8 @@ etcd::RangeRequest MakePrefixRead(const std::string& prefix);
 etcd::Operation MakeRead(etcd::RangeRequest range);
 etcd::Operation MakeCountRead(const std::string& prefix);
 etcd::Operation MakePut(const std::string& key, std::string value, int64_t lease_id = 0);
+// A write that passes through etcd's log, changes nothing and is possible in a full database.
+etcd::Operation MakeBarrier();
 etcd::Operation MakeDelete(const std::string& key);
 etcd::Operation MakePrefixDelete(const std::string& prefix);
 

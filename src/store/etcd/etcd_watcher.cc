@@ -192,9 +192,11 @@ class EtcdWatcher::Stream {
     response.mutable_header()->set_revision(entry.mod_revision());
     *response.add_entries() = entry;
     const TimePoint now = Clock::now();
-    return client_.ConfirmResponse(*client_.members_[selection_ % client_.GetMemberCount()],
-                                   ResponseCheck(MakeKeyRead(entry.key()), response), now,
-                                   now + kConfirmationTimeout);
+    return client_
+        .ConfirmResponse(*client_.members_[selection_ % client_.GetMemberCount()],
+                         ResponseCheck(MakeKeyRead(entry.key()), response), now,
+                         now + kConfirmationTimeout)
+        .status();
   }
 
   // A member that is paused or cut off just sends nothing. A read then times out, which makes the

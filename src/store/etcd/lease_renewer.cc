@@ -17,6 +17,12 @@ constexpr Duration kTermCheckInterval = 1500ms;
 }  // namespace
 
 absl::Status LeaseRenewer::RenewLease(int64_t lease_id) {
+  // One member suffices for a renewal, but a host that can neither read nor write must leave the
+  // pool, so that its clones restart elsewhere.
+  if (client_.IsCutOffFromMajority()) {
+    FF_RETURN_IF_ERROR(
+        client_.ReadRange(MakeKeyRead("/"), Clock::now() + kRenewalTimeout).status());
+  }
   absl::Status status;
   for (size_t try_count = 0; try_count < client_.GetMemberCount(); ++try_count) {
     const int64_t expected_revision = client_.GetKnownRevision();

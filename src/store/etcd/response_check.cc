@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "store/etcd/etcd_requests.h"
-#include "store/etcd/record_checksum.h"
 
 namespace flockfork {
 namespace {
@@ -82,16 +81,6 @@ bool ResponseCheck::IsConfirmedBy(const etcd::TxnResponse& response) const {
     }
   }
   return do_comparisons_hold == should_comparisons_hold_;
-}
-
-const etcd::KeyValue* ResponseCheck::FindDamagedEntry() const {
-  for (const Read& read : reads_) {
-    if (read.response == nullptr) continue;
-    for (const etcd::KeyValue& entry : read.response->entries()) {
-      if (HasWrongChecksum(entry.key(), entry.value())) return &entry;
-    }
-  }
-  return nullptr;
 }
 
 bool ResponseCheck::IsExpected(const Read& read, const etcd::RangeResponse& range) const {

@@ -6,7 +6,7 @@
 
 namespace flockfork {
 
-// The reads by which a second member of etcd confirms a response. They name the revision of that
+// The reads by which another member of etcd confirms a response. They name the revision of that
 // response, so later writes do not affect them. The constructors' arguments must outlive the
 // object.
 class ResponseCheck {
@@ -18,8 +18,6 @@ class ResponseCheck {
   etcd::TxnRequest MakeRequest(bool is_serializable) const;
   // `response` answers MakeRequest.
   bool IsConfirmedBy(const etcd::TxnResponse& response) const;
-  // Returns an entry of the checked response whose checksum is wrong, or null.
-  const etcd::KeyValue* FindDamagedEntry() const;
 
  private:
   // At most one pointer is set. Without any, the range must be empty.

@@ -1,5 +1,5 @@
 /* Submits a task to an elastic fork that is still restoring at its queue timeout. Prints the result
- * of the receive, and keeps the queue open until the end of standard input. The task creates the
+ * of the receive, and keeps the queue open until the end of standard input. The clone creates the
  * file argv[1]. */
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -24,8 +24,9 @@ int main(int argc, char** argv) {
   const int id = ff_fork_with_attributes(&options, &attributes, &cluster);
   EXPECT(id >= 0);
   if (id > 0) {
+    EXPECT(creat(argv[1], 0644) >= 0);
     while (ff_claim_task(cluster, &task, -1) == 1) {
-      EXPECT(creat(argv[1], 0644) >= 0 && ff_complete_task(cluster, task.id, "", 0) == 0);
+      EXPECT(ff_complete_task(cluster, task.id, "", 0) == 0);
     }
     _exit(0);
   }

@@ -1,11 +1,13 @@
 /* Checks how a standalone queue treats its forks.
  * Usage: standalone_queue
  * late_claim|second_fork|unrelated_fork|failed_fork|redundant_run|queued|kill|
- * exit_before_receipt|fail_last|close|nested|started|no_claim|dismissal|submit_first */
+ * exit_before_receipt|fail_last|close|nested|started|no_claim|dismissal|submit_first|
+ * slow_commit|background_writer|two_timeouts */
 #include <errno.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/random.h>
 
 #include "expect.h"
 
@@ -225,6 +227,43 @@ static void submit_all_before_receiving(void) {
   EXPECT(pthread_join(thread, NULL) == 0);
 }
 
+/* Prints the number of clones that have committed their standard output. The clone exits after the
+ * last task, while its output of 3 MiB is being stored or a child keeps the pipe open. */
+static void exit_before_commit(int has_background_writer) {
+  const ff_fork_options options = {.clone_count = 1, .timeout_ms = 60000};
+  ff_cluster* cluster = NULL;
+  const int member_id =
+      ff_fork_for_task_queue(&options, FF_FORK_STDOUT_IS_RESULT, &address, &cluster);
+  EXPECT(member_id >= 0);
+  if (member_id > 0) {
+    static char output[3 << 20];
+    EXPECT(getrandom(output, sizeof output, 0) == sizeof output);
+    for (ff_task task; ff_claim_task(cluster, &task, -1) == 1;) {
+      EXPECT(ff_complete_task(cluster, task.id, "", 0) == 0);
+      EXPECT(ff_send_message(cluster, 0, "", 0) == 0);
+    }
+    EXPECT(write(STDOUT_FILENO, output, sizeof output) == sizeof output);
+    _exit(has_background_writer && fork() == 0 && pause());
+  }
+  EXPECT(ff_receive_message(cluster, NULL, NULL, 0, -1) == 0);
+  dprintf(STDOUT_FILENO, "started\n");
+  EXPECT(getchar() != EOF && receive_output() == 1);
+  printf("%d\n", ff_join_clones(cluster, -1));
+}
+
+/* Needs a pool with room for one clone. Only the first of two queued forks has a queue timeout.
+ * Frees the host after a line of standard input. */
+static void outlast_timeout_of_other_fork(void) {
+  ff_cluster* occupant = occupy_host();
+  fork_workers(1, FF_FORK_ELASTIC, 3000);
+  fork_workers(1, FF_FORK_ELASTIC, 0);
+  ff_task task;
+  EXPECT(ff_receive_task_output(queue, &task, 500) == -ETIMEDOUT);
+  dprintf(STDOUT_FILENO, "queued\n");
+  dprintf(STDOUT_FILENO, "%d\n", ff_receive_task_output(queue, &task, 5000));
+  EXPECT(getchar() != EOF && ff_send_message(occupant, 1, "", 0) == 0 && receive_output() == 1);
+}
+
 int main(int argument_count, char** arguments) {
   EXPECT(argument_count == 2);
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
@@ -243,6 +282,9 @@ int main(int argument_count, char** arguments) {
   if (strcmp(arguments[1], "started") == 0) receive_after_queue_timeout();
   if (strcmp(arguments[1], "no_claim") == 0) end_clone_without_claim();
   if (strcmp(arguments[1], "dismissal") == 0) dismiss_clone_of_second_fork();
+  if (strcmp(arguments[1], "slow_commit") == 0) exit_before_commit(0);
+  if (strcmp(arguments[1], "background_writer") == 0) exit_before_commit(1);
+  if (strcmp(arguments[1], "two_timeouts") == 0) outlast_timeout_of_other_fork();
   if (strcmp(arguments[1], "submit_first") == 0) submit_all_before_receiving();
   return 0;
 }

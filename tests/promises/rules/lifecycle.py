@@ -175,9 +175,10 @@ def check_commands(fork: Fork) -> Iterator[object]:
     has_succeeded = fork.audit["state"] == "succeeded"
     if has_succeeded not in verdicts:
         yield fork.audit
+    wait_statuses = {"succeeded": 0, "failed": 1, "unknown": 3}
     for wait in fork.find_events("wait"):
-        is_verdict = wait["is_audit"] or wait["status"] in (0, 1)
-        if is_verdict and wait["status"] != int(not has_succeeded):
+        is_verdict = wait["is_audit"] or wait["status"] in wait_statuses.values()
+        if is_verdict and wait["status"] != wait_statuses.get(fork.audit["state"], 1):
             yield wait, fork.audit
 
 

@@ -176,7 +176,8 @@ def check_job_state(history: History) -> Iterator[object]:
             is_last = report["created_at"] == max(other["created_at"] for other in job.reports)
             if report["state"] == "succeeded":
                 continue
-            if is_last and not may_lose_outcome(history, job.hosts[0], *times):
+            is_lost = may_lose_outcome(history, job.hosts[0], *times)
+            if is_last and not (is_lost and report["state"] == "unknown"):
                 yield report
             if not is_last and not history.faults.list_faults(*times, job.hosts):
                 yield "forked again without a fault", report
