@@ -21,6 +21,7 @@ add_manual_page(flockfork-serve 1 resident-parents.md "keep an index loaded for 
 add_manual_page(libflockfork 3 api.md "fork a running process onto many hosts")
 add_manual_page(flockfork-map-output 7 map-output.md "output formats and files of flockfork map")
 add_manual_page(flockfork-map-programs 7 map-programs.md "programs that flockfork map can run")
+add_manual_page(flockfork-store 8 operations.md "the supervisor of a pool's etcd member")
 add_manual_page(flockforkd 8 operations.md "the daemon of a Flockfork host")
 
 # cpack rewrites this file, so it must not be created by `sudo cmake --install`.

@@ -11,6 +11,7 @@ build_packages=(
   libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
   libhts3 libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
+  libcpp-httplib-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
 )
 runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables samtools util-linux)

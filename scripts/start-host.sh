@@ -70,7 +70,7 @@ start_store() {
   if $is_new_pool && [[ ! -d $data_directory/store/data/etcd/member ]]; then
     flockfork store init --config "$config_path"
   fi
-  start_service store flockfork store run --config "$config_path"
+  start_service store flockfork-store run --config "$config_path"
 }
 
 start_daemon() {

@@ -63,7 +63,7 @@ class SystemdPool(LocalPool):
         run_program("mount", "-toverlay", f"-olowerdir={upper_directory}:/etc", "overlay", "/etc")
         for directory in ("/usr/local/sbin", "/var/lib"):
             run_program("mount", "-ttmpfs", "tmpfs", directory)
-        for name in ("flockfork", "flockforkd"):
+        for name in ("flockfork", "flockfork-store", "flockforkd"):
             Path("/usr/local/sbin", name).symlink_to(BUILD_DIRECTORY / "bin" / name)
         for unit_path in PACKAGING_DIRECTORY.glob("*.service"):
             shutil.copy(unit_path, "/run/systemd/system")

@@ -13,4 +13,5 @@ target_link_libraries(flockfork_cli PRIVATE
 if(NOT FLOCKFORK_SANITIZE_THREADS)  # Guests cannot load instrumented libraries.
   add_dependencies(flockfork_cli flockfork_huge_pages flockfork_map)
 endif()
+add_dependencies(flockfork_cli flockfork-store)
 flockfork_install_target(flockfork_cli)

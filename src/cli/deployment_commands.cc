@@ -3,10 +3,10 @@
 
 #include <map>
 
+#include "base/subprocess.h"
 #include "certificates/certificates.h"
 #include "certificates/host_config.h"
 #include "cli/command.h"
-#include "etcd_member/etcd_member.h"
 
 namespace flockfork {
 namespace {
@@ -60,31 +60,24 @@ void AddCertificatesCommand(CLI::App& app) {
   SetHandler(command, [options] { return WriteHostFiles(*options); });
 }
 
-void SetConfigHandler(CLI::App& command, absl::Status (*handler)(const DaemonConfig&)) {
-  const auto config_path = std::make_shared<std::string>(kDefaultConfigPath);
-  command.add_option("--config", *config_path, "This host's settings")->capture_default_str();
-  SetHandler(command, [=] {
-    FF_ASSIGN_OR_RETURN(const DaemonConfig config, LoadDaemonConfig(*config_path));
-    return handler(config);
+void AddStoreCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("store", "Run flockfork-store, which manages this host's etcd member");
+  command.set_help_flag();
+  command.prefix_command();
+  SetHandler(command, [&command]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const std::string program, FindProgram("flockfork-store"));
+    std::vector<std::string> arguments = command.remaining();
+    arguments.insert(arguments.begin(), program);
+    return ExecuteProgram(arguments);
   });
-}
-
-void AddStoreCommands(CLI::App& app) {
-  CLI::App& store = *app.add_subcommand("store", "Manage this host's member of the etcd cluster");
-  store.require_subcommand(1);
-  SetConfigHandler(*store.add_subcommand("init", "Prepare a member of a new or restored cluster"),
-                   InitializeEtcdMember);
-  SetConfigHandler(*store.add_subcommand("confirm", "State that the member's data is no backup"),
-                   ConfirmEtcdMember);
-  SetConfigHandler(*store.add_subcommand("run", "Run the member, replacing it if it has no data"),
-                   ExecuteEtcdMember);
 }
 
 }  // namespace
 
 void AddDeploymentCommands(CLI::App& app) {
   AddCertificatesCommand(app);
-  AddStoreCommands(app);
+  AddStoreCommand(app);
 }
 
 }  // namespace flockfork

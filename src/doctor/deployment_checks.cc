@@ -7,6 +7,7 @@
 #include "certificates/certificates.h"
 #include "doctor/diagnosis.h"
 #include "etcd_member/etcd_cluster.h"
+#include "etcd_member/member_https.h"
 #include "slurm/job_query.h"
 
 namespace flockfork {
@@ -50,10 +51,9 @@ absl::Status CheckEtcdAcceptsCertificate(const DaemonConfig::Tls& tls,
                                          const EtcdEndpoint& endpoint) {
   constexpr int kMaxTryCount = 3;
   std::signal(SIGPIPE, SIG_IGN);
-  FF_ASSIGN_OR_RETURN(const MemberHttps https, MemberHttps::Create(tls));
   absl::Status status;
   for (int try_count = 0; try_count < kMaxTryCount; ++try_count) {
-    status = https.FetchBody(endpoint, "/version").status();
+    status = FetchBody(tls, endpoint, "/version").status();
     if (status.ok()) break;
   }
   return status;

@@ -15,6 +15,7 @@
 #include "base/subprocess.h"
 #include "base/text_file.h"
 #include "doctor/diagnosis.h"
+#include "etcd_member/etcd_version.h"
 #include "local/network.h"
 #include "memory/clone_userfaultfds.h"
 
@@ -132,7 +133,7 @@ std::vector<Diagnosis> DiagnoseMachine() {
 
 std::vector<Diagnosis> DiagnoseLocalPoolSupport() {
   return {
-      {"etcd", CheckPrograms({"etcd", "etcdctl"}), "Run `apt install etcd-server etcd-client`."},
+      {"etcd", CheckEtcdVersion(), "Run `apt install etcd-server etcd-client`."},
       {"network tools", CheckPrograms({"ip", "bridge", "tc", "nft"}),
        "Run `apt install iproute2 nftables`."},
       {"network of a local pool", CheckEmulatedNetwork(),

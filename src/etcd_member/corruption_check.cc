@@ -1,5 +1,7 @@
 #include "etcd_member/corruption_check.h"
 
+#include <absl/strings/escaping.h>
+
 #include <map>
 #include <thread>
 
@@ -10,19 +12,13 @@ namespace {
 
 constexpr Duration kCheckInterval = 10s;
 constexpr Duration kRetryInterval = 250ms;
-// A compaction in progress can cause a single mismatch.
+constexpr int kKeysPerPage = 1024;
+// Limits the periodic comparison of a large database to a tenth of the time.
+constexpr int kPausePerPageDuration = 9;
+// A stale read can cause a single mismatch.
 constexpr int kMinMismatchCount = 3;
-// A transaction has had different outcomes on two members. No hash has this value.
-constexpr int64_t kOtherRevision = -1;
-
-// `revision` 0 selects the member's newest.
-absl::StatusOr<nlohmann::json> FetchHash(const EtcdCluster& cluster, const EtcdMember& member,
-                                         int64_t revision) {
-  FF_ASSIGN_OR_RETURN(const nlohmann::json rows,
-                      cluster.RunEtcdctl(member.GetClientUrl(),
-                                         {"endpoint", "hashkv", absl::StrCat("--rev=", revision)}));
-  return rows.at(0).at("HashKV");
-}
+// In place of a page's entries: a transaction has had different outcomes on two members.
+constexpr char kOtherRevision[] = "another revision";
 
 // The read is linearizable, so the result is at least any revision that an intact member has had.
 absl::StatusOr<int64_t> FetchRevision(const EtcdCluster& cluster, const EtcdMember& member) {
@@ -31,58 +27,110 @@ absl::StatusOr<int64_t> FetchRevision(const EtcdCluster& cluster, const EtcdMemb
   return range.at("header").at("revision").get<int64_t>();
 }
 
-// Returns the hash of `member` that corresponds to this member's hash `own`, or kOtherRevision.
-absl::StatusOr<int64_t> FetchComparableHash(const EtcdCluster& cluster, const EtcdMember& member,
-                                            const nlohmann::json& own) {
-  const int64_t hashed_revision = own.at("header").at("revision");
-  FF_ASSIGN_OR_RETURN(const int64_t revision, FetchRevision(cluster, member));
-  if (revision < hashed_revision) return kOtherRevision;
-  if (revision > hashed_revision) {
-    FF_ASSIGN_OR_RETURN(const int64_t own_revision, FetchRevision(cluster, cluster.GetSelf()));
-    if (own_revision < revision) return kOtherRevision;
-  }
-  // After a compaction at the newest revision, etcd hashes it only if the request omits it.
-  FF_ASSIGN_OR_RETURN(
-      const nlohmann::json other,
-      FetchHash(cluster, member, revision == hashed_revision ? 0 : hashed_revision));
-  if ((revision == hashed_revision && other.at("header").at("revision") != revision) ||
-      other.value("compact_revision", 0L) != own.value("compact_revision", 0L)) {
-    return absl::UnavailableError("a write or a compaction has intervened");
-  }
-  return other.value("hash", 0L);
-}
+// One pass over the keys of `subject`. Each page is compared at a revision of its own, so neither
+// writes nor compactions restart the pass.
+class DatabaseComparison {
+ public:
+  DatabaseComparison(const EtcdCluster& cluster, const EtcdMember& subject)
+      : cluster_(cluster), subject_(subject) {}
 
-// Returns DataLoss for a mismatch, and another error if no majority has a comparable hash.
-absl::Status CompareHashes(const EtcdCluster& cluster) {
-  FF_ASSIGN_OR_RETURN(const nlohmann::json own, FetchHash(cluster, cluster.GetSelf(), 0));
-  const int64_t own_hash = own.value("hash", 0L);
-  std::map<int64_t, size_t> member_counts = {{own_hash, 1}};
-  for (const EtcdMember& member : cluster.members) {
-    if (&member == &cluster.GetSelf()) continue;
-    const absl::StatusOr<int64_t> hash = FetchComparableHash(cluster, member, own);
-    if (!hash.ok() || ++member_counts[*hash] <= cluster.members.size() / 2) continue;
-    return *hash == own_hash ? absl::OkStatus() : absl::DataLossError("the hashes differ");
+  bool IsComplete() const { return is_complete_; }
+
+  // Advances if a majority has the next page of `subject`. Returns DataLoss if a majority agrees
+  // on another one.
+  absl::Status CompareNextPage() {
+    absl::Status status = ComparePage();
+    if (absl::IsDataLoss(status)) return status;
+    // A page of large values can exceed the timeout. Each page repeats one key.
+    key_count_ = std::clamp(status.ok() ? 2 * key_count_ : key_count_ / 8, 2, kKeysPerPage);
+    return status;
   }
-  return absl::UnavailableError("no majority has a comparable hash");
-}
+
+ private:
+  absl::Status ComparePage() {
+    FF_ASSIGN_OR_RETURN(nlohmann::json page, FetchPage(subject_, /*revision=*/0));
+    const nlohmann::json& entries = page["kvs"];
+    std::map<nlohmann::json, size_t> member_counts = {{entries, 1}};
+    absl::Status failure = absl::UnavailableError("no majority of the members answers");
+    for (const EtcdMember& member : cluster_.members) {
+      if (&member == &subject_ || &member == &cluster_.GetSelf()) continue;
+      const auto other = FetchComparableEntries(member, page.at("header").at("revision"));
+      if (!other.ok()) continue;
+      if (*other != entries) {
+        failure = absl::FailedPreconditionError(
+            absl::StrFormat("%s and %s have different data", subject_.GetName(), member.GetName()));
+      }
+      if (++member_counts[*other] <= cluster_.members.size() / 2) continue;
+      if (*other != entries) return absl::DataLossError(failure.message());
+      is_complete_ = !page.value("more", false);
+      if (!is_complete_) absl::Base64Unescape(entries.back().value("key", ""), &first_key_);
+      return absl::OkStatus();
+    }
+    return failure;
+  }
+
+  // `revision` 0 selects the member's newest.
+  absl::StatusOr<nlohmann::json> FetchPage(const EtcdMember& member, int64_t revision) const {
+    return cluster_.RunEtcdctl(member.GetClientUrl(),
+                               {"get", "--from-key", absl::StrCat("--limit=", key_count_),
+                                absl::StrCat("--rev=", revision), "--", first_key_});
+  }
+
+  // Returns the entries of `member` at `page_revision`, or kOtherRevision.
+  absl::StatusOr<nlohmann::json> FetchComparableEntries(const EtcdMember& member,
+                                                        int64_t page_revision) const {
+    absl::StatusOr<nlohmann::json> page = FetchPage(member, page_revision);
+    if (!page.ok()) {
+      FF_ASSIGN_OR_RETURN(const int64_t revision, FetchRevision(cluster_, member));
+      if (revision >= page_revision) return page;
+      return nlohmann::json(kOtherRevision);
+    }
+    if (const int64_t revision = page->at("header").at("revision"); revision > page_revision) {
+      FF_ASSIGN_OR_RETURN(const int64_t subject_revision, FetchRevision(cluster_, subject_));
+      if (subject_revision < revision) return nlohmann::json(kOtherRevision);
+    }
+    return std::move((*page)["kvs"]);
+  }
+
+  const EtcdCluster& cluster_;
+  const EtcdMember& subject_;
+  std::string first_key_;
+  int key_count_ = kKeysPerPage;
+  bool is_complete_ = false;
+};
 
 }  // namespace
 
 void WaitForCorruption(const EtcdCluster& cluster) {
-  Duration interval = kRetryInterval;
-  for (int mismatch_count = 0; mismatch_count < kMinMismatchCount;) {
-    std::this_thread::sleep_for(interval);
-    const absl::Status status = CompareHashes(cluster);
-    if (status.ok()) {
-      mismatch_count = 0;
-      interval = kCheckInterval;
-    } else if (absl::IsDataLoss(status)) {
-      ++mismatch_count;
-      interval = kRetryInterval;
-    } else {
-      interval = std::min(2 * interval, kCheckInterval);
+  for (Duration pause = kRetryInterval;; pause = kCheckInterval) {
+    int mismatch_count = 0;
+    for (DatabaseComparison comparison(cluster, cluster.GetSelf()); !comparison.IsComplete();) {
+      std::this_thread::sleep_for(pause);
+      const TimePoint start_time = Clock::now();
+      const absl::Status status = comparison.CompareNextPage();
+      if (status.ok()) {
+        mismatch_count = 0;
+        pause = kPausePerPageDuration * (Clock::now() - start_time);
+      } else if (absl::IsDataLoss(status)) {
+        if (++mismatch_count == kMinMismatchCount) return;
+        pause = kRetryInterval;
+      } else {
+        pause *= 2;
+      }
+      pause = std::min(pause, kCheckInterval);
     }
   }
+}
+
+absl::Status CheckMajorityAgrees(const EtcdCluster& cluster, const EtcdMember& member) {
+  for (DatabaseComparison comparison(cluster, member); !comparison.IsComplete();) {
+    absl::Status status = comparison.CompareNextPage();
+    for (int try_count = 1; !status.ok() && try_count < kMinMismatchCount; ++try_count) {
+      status = comparison.CompareNextPage();
+    }
+    FF_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

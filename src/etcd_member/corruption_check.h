@@ -1,12 +1,17 @@
 // etcd's database has no checksums, so only a comparison with the other members reveals damage.
+// It reads the keys in pages, because etcd's own HashKV blocks the member's writes until it has
+// read the whole database.
 #pragma once
 
 #include "etcd_member/etcd_cluster.h"
 
 namespace flockfork {
 
-// Returns once a majority of the members has repeatedly agreed on a hash of the keys and values
-// that differs from this member's.
+// Returns once a majority of the members has repeatedly agreed on keys and values that differ from
+// this member's.
 void WaitForCorruption(const EtcdCluster& cluster);
+
+// Succeeds if a majority of the members has the same keys and values as `member`.
+absl::Status CheckMajorityAgrees(const EtcdCluster& cluster, const EtcdMember& member);
 
 }  // namespace flockfork

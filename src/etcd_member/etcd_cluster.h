@@ -1,11 +1,11 @@
-// The members that etcd_endpoints names, and the requests that a starting member sends to etcd.
+// The members that etcd_endpoints names.
 #pragma once
 
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "etcd_member/etcd_log.h"
-#include "etcd_member/member_https.h"
+#include "base/status.h"
+#include "config/daemon_config.h"
 
 namespace flockfork {
 
@@ -15,8 +15,6 @@ struct EtcdMember {
   std::string GetClientUrl() const;
   std::string GetPeerUrl() const;
   EtcdEndpoint GetReportEndpoint() const;
-  // Returns std::nullopt unless the member runs an etcd that has been part of a quorum.
-  std::optional<nlohmann::json> FetchRaftStatus(const MemberHttps& https) const;
 
   EtcdEndpoint client_endpoint;
 };
@@ -34,33 +32,6 @@ struct EtcdCluster {
   DaemonConfig::Tls tls;
   std::vector<EtcdMember> members;
   size_t self_index = 0;
-};
-
-// Another member that has reported being the leader.
-class EtcdLeader {
- public:
-  static std::optional<EtcdLeader> FindLeader(const EtcdCluster& cluster, const MemberHttps& https);
-
-  // Commits an entry while this member is stopped. A majority without this member then has every
-  // committed entry, so that no vote or acknowledgement that it has forgotten matters any more.
-  absl::Status CommitBarrier() const;
-  // Returns whether this member is still listed under the IDs of `log`, and `log` has every entry
-  // that the leader will not send again.
-  absl::StatusOr<bool> CanContinueLog(const LogState& log) const;
-  // Gives this member a new ID, and returns the value of --initial-cluster with which it joins.
-  // `former_id` identifies it after a change of its address. Safe to repeat after any failure.
-  absl::StatusOr<std::string> ReplaceMember(uint64_t former_id) const;
-
- private:
-  EtcdLeader(const EtcdCluster& cluster, std::string client_url, nlohmann::json raft_status);
-  absl::Status RemoveMember(uint64_t former_id) const;
-  absl::StatusOr<nlohmann::json> RunEtcdctl(const std::vector<std::string>& arguments) const {
-    return cluster_.RunEtcdctl(client_url_, arguments);
-  }
-
-  const EtcdCluster& cluster_;
-  std::string client_url_;
-  nlohmann::json raft_status_;
 };
 
 }  // namespace flockfork

@@ -4,9 +4,12 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/subprocess.h"
 #include "base/text_file.h"
+#include "etcd_member/corruption_check.h"
+#include "etcd_member/etcd_leader.h"
 #include "etcd_member/etcd_snapshot.h"
 #include "etcd_member/member_reporter.h"
 
@@ -20,26 +23,13 @@ constexpr int kMaxFailedStartCount = 3;
 constexpr char kExistingClusterOption[] = "--initial-cluster-state=existing";
 
 // The log monitor of an etcd that has just exited still holds the lock and the report port.
-absl::StatusOr<UniqueFd> RetryUntilMonitorExits(
-    const std::function<absl::StatusOr<UniqueFd>()>& acquire_resource) {
+auto RetryUntilMonitorExits(const auto& acquire_resource) {
   const TimePoint deadline = Clock::now() + kMonitorExitTimeout;
   while (true) {
-    absl::StatusOr<UniqueFd> resource = acquire_resource();
+    auto resource = acquire_resource();
     if (resource.ok() || Clock::now() > deadline) return resource;
     std::this_thread::sleep_for(kMinRetryInterval);
   }
-}
-
-// etcd and etcdctl would reach the members through https_proxy, and etcdctl refuses an option that
-// also has a variable.
-void PrepareEnvironment() {
-  std::vector<std::string> names;
-  for (char** entry = environ; *entry != nullptr; ++entry)
-    names.emplace_back(*entry, strcspn(*entry, "="));
-  for (const std::string& name : names) {
-    if (name.starts_with("ETCDCTL_")) unsetenv(name.c_str());
-  }
-  for (const char* name : {"NO_PROXY", "no_proxy"}) setenv(name, "*", /*overwrite=*/1);
 }
 
 struct StartPlan {
@@ -50,15 +40,15 @@ struct StartPlan {
 
 class MemberLauncher {
  public:
-  MemberLauncher(const DaemonConfig& config, EtcdCluster cluster, MemberHttps https,
-                 UniqueFd listener)
+  MemberLauncher(const DaemonConfig& config, EtcdCluster cluster, UniqueFd listener)
       : cluster_(std::move(cluster)),
-        https_(std::move(https)),
         files_(config),
-        reporter_(cluster_, files_, https_, std::move(listener)) {}
+        reporter_(cluster_, files_, std::move(listener)) {}
 
   // Waits until the member may start, and returns the options with which etcd joins its cluster.
   absl::StatusOr<std::vector<std::string>> PrepareStart() {
+    UpdateReport();
+    FF_RETURN_IF_ERROR(reporter_.StartServer());
     std::string previous_message;
     for (Duration delay = kMinRetryInterval;; delay = std::min(2 * delay, kMaxRetryInterval)) {
       const absl::StatusOr<StartPlan> plan = PlanStart();
@@ -106,7 +96,7 @@ class MemberLauncher {
       if (plan.ok()) return plan;
       bootstrap_status = plan.status();
     }
-    if (const auto leader = EtcdLeader::FindLeader(cluster_, https_)) return JoinQuorum(*leader);
+    if (const auto leader = EtcdLeader::FindLeader(cluster_)) return JoinQuorum(*leader);
     FF_RETURN_IF_ERROR(bootstrap_status);
     StartPlan plan;
     if (!report_.is_current) {
@@ -139,10 +129,26 @@ class MemberLauncher {
     if (can_continue && report_.is_current) return StartPlan{};
     FF_RETURN_IF_ERROR(leader.CommitBarrier());
     if (can_continue && report_.rollback_evidence.empty()) return StartPlan{};
-    if (IsRemovedFromCluster()) {
+    // A member that replaces itself discards its data first, so only the operator can have done
+    // this.
+    FF_ASSIGN_OR_RETURN(
+        const bool is_removed,
+        leader.HasRemovedMember(EtcdLog(files_.GetMemberDirectory()).ReadNewRecords()));
+    if (is_removed) {
       return absl::FailedPreconditionError(
-          "the other members have removed this one from etcd_endpoints; add it there again, or "
-          "disable flockfork-store on this host");
+          "the other members have removed this one; disable flockfork-store on this host, or move "
+          "its data away to add it again");
+    }
+    // A copy of a damaged leader's database would give the damage a majority.
+    if (cluster_.members.size() > 2) {
+      const absl::Status status = CheckMajorityAgrees(cluster_, leader.GetMember());
+      if (absl::IsFailedPrecondition(status)) {
+        return absl::FailedPreconditionError(
+            absl::StrCat(status.message(),
+                         "; unless a majority replaces one of them, restore the whole cluster from "
+                         "the intact one or from a backup"));
+      }
+      FF_RETURN_IF_ERROR(status);
     }
     files_.DiscardData();
     spdlog::warn("asking the other members to replace this one");
@@ -150,39 +156,12 @@ class MemberLauncher {
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
   }
 
-  // The others would compare their logs without a member that they do not know.
-  bool IsRemovedFromCluster() const {
-    if (initial_log_->member_id == 0) return false;
-    const size_t count =
-        std::ranges::count_if(reporter_.FetchEachReport(), [&](const auto& report) {
-          return report.ok() && report->member_count < cluster_.members.size();
-        });
-    return count > cluster_.members.size() / 2;
-  }
-
   // Returns the entry from which this member's log is current.
   absl::StatusOr<LogPosition> CompareLogs() const {
-    const std::vector<absl::StatusOr<MemberReport>> replies = reporter_.FetchEachReport();
-    std::vector<MemberReport> reports;
-    uint64_t unreported_term = 0;
-    for (size_t index = 0; index < replies.size(); ++index) {
-      if (replies[index].ok()) {
-        reports.push_back(*replies[index]);
-      } else if (const auto raft_status = cluster_.members[index].FetchRaftStatus(https_)) {
-        unreported_term = std::max<uint64_t>(unreported_term, raft_status->at("term"));
-      } else {
-        return MakeMissingReportError(replies[index].status());
-      }
-    }
-    const LogPosition newest_entry = FindNewestEntry(reports, report_.log.cluster_id);
-    if (reports.size() == replies.size()) {
-      FF_RETURN_IF_ERROR(CheckLogAllowsStart(reports, cluster_.self_index));
-      return newest_entry;
-    }
-    FF_RETURN_IF_ERROR(
-        CheckStartBesideUnreportedMembers(reports, report_, replies.size() - reports.size()));
-    // Only a leader that is elected from now on writes an entry of that term.
-    return LogPosition{.term = std::max(unreported_term, newest_entry.term) + 1};
+    const auto reports = reporter_.FetchReports();
+    if (!reports.ok()) return MakeMissingReportError(reports.status());
+    FF_RETURN_IF_ERROR(CheckLogAllowsStart(*reports, cluster_.self_index));
+    return FindNewestEntry(*reports, report_.log.cluster_id);
   }
 
   absl::Status MakeMissingReportError(const absl::Status& cause) const {
@@ -222,7 +201,6 @@ class MemberLauncher {
   }
 
   const EtcdCluster cluster_;
-  const MemberHttps https_;
   const MemberFiles files_;
   MemberReporter reporter_;
   MemberReport report_;
@@ -257,7 +235,6 @@ absl::Status InitializeEtcdMember(const DaemonConfig& config) {
   }
   int64_t snapshot_revision = 0;
   if (files.HasWriteAheadLog()) {
-    PrepareEnvironment();
     FF_RETURN_IF_ERROR(files.RemoveFounderMarker());
     FF_ASSIGN_OR_RETURN(snapshot_revision, CreateSnapshot(files));
   } else {
@@ -290,16 +267,13 @@ absl::Status ConfirmEtcdMember(const DaemonConfig& config) {
 absl::Status ExecuteEtcdMember(const DaemonConfig& config) {
   FF_ASSIGN_OR_RETURN(const EtcdCluster cluster, EtcdCluster::Create(config));
   FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram("etcd"));
-  FF_RETURN_IF_ERROR(FindProgram("etcdctl").status());
-  FF_ASSIGN_OR_RETURN(const MemberHttps https, MemberHttps::Create(config.tls));
   const EtcdMember& self = cluster.GetSelf();
   FF_ASSIGN_OR_RETURN(UniqueFd listener, RetryUntilMonitorExits([&] {
                         return CreateListener(self.GetReportEndpoint());
                       }));
   signal(SIGPIPE, SIG_IGN);
-  PrepareEnvironment();
   RaisePriority();
-  MemberLauncher launcher(config, cluster, https, std::move(listener));
+  MemberLauncher launcher(config, cluster, std::move(listener));
   FF_ASSIGN_OR_RETURN(std::vector<std::string> command, launcher.PrepareStart());
   command.insert(
       command.begin(),

@@ -7,11 +7,9 @@ namespace flockfork {
 int64_t ReadEtcdQuota(const DaemonConfig::Tls& tls, const std::vector<std::string>& endpoints) {
   constexpr int64_t kDefaultQuotaBytes = int64_t{2} << 30;
   constexpr std::string_view kLinePrefix = "\netcd_server_quota_backend_bytes ";
-  const absl::StatusOr<MemberHttps> https = MemberHttps::Create(tls);
-  if (!https.ok()) return kDefaultQuotaBytes;
   for (const std::string& endpoint : endpoints) {
     const std::string metrics =
-        https->FetchBody(*ParseEtcdEndpoint(endpoint), "/metrics").value_or("");
+        FetchBody(tls, *ParseEtcdEndpoint(endpoint), "/metrics").value_or("");
     const size_t offset = metrics.find(kLinePrefix);
     if (offset == std::string::npos) continue;
     const double quota_bytes = std::strtod(metrics.c_str() + offset + kLinePrefix.size(), nullptr);

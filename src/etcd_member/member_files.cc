@@ -2,7 +2,6 @@
 
 #include <absl/time/time.h>
 #include <fcntl.h>
-#include <isa-l/crc64.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -14,6 +13,7 @@
 #include "base/file_io.h"
 #include "base/random.h"
 #include "base/text_file.h"
+#include "etcd_member/position_copy_path.h"
 
 namespace flockfork {
 namespace {
@@ -46,15 +46,6 @@ absl::Status OverwriteFile(const std::filesystem::path& path, int flags, const s
 }
 
 }  // namespace
-
-std::filesystem::path GetPositionCopyPath(const std::filesystem::path& runtime_directory,
-                                          const std::string& address) {
-  std::error_code error;
-  const std::string key = weakly_canonical(absolute(runtime_directory) / address, error);
-  const uint64_t hash =
-      crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(key.data()), key.size());
-  return absl::StrFormat("/dev/shm/flockfork-etcd-position-%s-%016x", address, hash);
-}
 
 MemberFiles::MemberFiles(const DaemonConfig& config)
     : name_(config.address),

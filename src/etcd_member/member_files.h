@@ -12,11 +12,6 @@ struct RecordedLog {
   LogPosition durable_entry;  // One that ends before this entry is from a backup.
 };
 
-// A block-level snapshot restores a runtime directory that is on a disk, timestamps included. The
-// position of the log is then read from this file, which is in memory.
-std::filesystem::path GetPositionCopyPath(const std::filesystem::path& runtime_directory,
-                                          const std::string& address);
-
 class MemberFiles {
  public:
   explicit MemberFiles(const DaemonConfig& config);

@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <thread>
+
 #include "base/parallel.h"
 #include "base/pidfd.h"
 #include "base/pipe.h"
 #include "base/text_file.h"
 #include "etcd_member/corruption_check.h"
+#include "etcd_member/etcd_leader.h"
 
 namespace flockfork {
 
@@ -16,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogState, cluster_id, member_id, last_entry,
                                    is_restored_snapshot)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberReport, name, log, is_current, rollback_evidence, init_id,
-                                   init_revision, init_term, cluster_token, member_count)
+                                   init_revision, init_term, cluster_token)
 
 namespace {
 
@@ -38,15 +41,16 @@ absl::Status RequestKillAtEndOfFile(int pipe_fd) {
 
 }  // namespace
 
+absl::Status MemberReporter::StartServer() {
+  FF_ASSIGN_OR_RETURN(server_thread_,
+                      StartHttpsServer(cluster_.tls, listener_.Get(),
+                                       std::bind_front(&MemberReporter::GetBody, this)));
+  return absl::OkStatus();
+}
+
 void MemberReporter::PublishReport(MemberReport report) {
   const absl::MutexLock lock(&mutex_);
   report_ = std::move(report);
-  report_.member_count = cluster_.members.size();
-  if (server_thread_.joinable()) return;
-  server_thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    https_.ServeRequests(listener_.Get(), std::bind_front(&MemberReporter::GetBody, this),
-                         stop_token);
-  });
 }
 
 absl::StatusOr<std::string> MemberReporter::GetBody(const std::string& path) {
@@ -58,35 +62,23 @@ absl::StatusOr<std::string> MemberReporter::GetBody(const std::string& path) {
   return nlohmann::json(report_).dump();
 }
 
-std::vector<absl::StatusOr<MemberReport>> MemberReporter::FetchEachReport() const {
+absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
   std::vector<absl::StatusOr<std::string>> bodies(cluster_.members.size());
   RunInParallel(bodies.size(), bodies.size(), [&](size_t index) {
-    bodies[index] =
-        https_.FetchBody(cluster_.members[index].GetReportEndpoint(), GetResourcePath("report"));
+    bodies[index] = FetchBody(cluster_.tls, cluster_.members[index].GetReportEndpoint(),
+                              GetResourcePath("report"));
   });
-  std::vector<absl::StatusOr<MemberReport>> reports;
-  for (const absl::StatusOr<std::string>& body : bodies) {
-    if (body.ok()) {
-      reports.emplace_back(nlohmann::json::parse(*body).get<MemberReport>());
-    } else {
-      reports.emplace_back(body.status());
-    }
-  }
-  return reports;
-}
-
-absl::StatusOr<std::vector<MemberReport>> MemberReporter::FetchReports() const {
   std::vector<MemberReport> reports;
-  for (const absl::StatusOr<MemberReport>& report : FetchEachReport()) {
-    FF_RETURN_IF_ERROR(report.status());
-    reports.push_back(*report);
+  for (const absl::StatusOr<std::string>& body : bodies) {
+    FF_RETURN_IF_ERROR(body.status());
+    reports.push_back(nlohmann::json::parse(*body).get<MemberReport>());
   }
   return reports;
 }
 
 absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) const {
-  return https_.FetchBody(cluster_.members[member_index].GetReportEndpoint(),
-                          GetResourcePath("snapshot"));
+  return FetchBody(cluster_.tls, cluster_.members[member_index].GetReportEndpoint(),
+                   GetResourcePath("snapshot"));
 }
 
 absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
@@ -108,8 +100,13 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
   sigprocmask(SIG_BLOCK, &wake_signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGIO);
 
+  PublishReport(report);
+  if (const absl::Status status = StartServer(); !status.ok()) {
+    spdlog::error("{}; stopping etcd", std::string(status.message()));
+    _exit(EXIT_FAILURE);
+  }
   std::thread([&] {
-    while (!cluster_.GetSelf().FetchRaftStatus(https_)) std::this_thread::sleep_for(100ms);
+    while (!FetchRaftStatus(cluster_, cluster_.GetSelf())) std::this_thread::sleep_for(100ms);
     files_.WriteFailedStartCount(0);
     if (cluster_.members.size() <= 2) return;  // The others cannot form a majority.
     WaitForCorruption(cluster_);

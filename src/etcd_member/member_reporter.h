@@ -3,25 +3,23 @@
 
 #include <absl/synchronization/mutex.h>
 
-#include <thread>
-
 #include "etcd_member/etcd_cluster.h"
 #include "etcd_member/member_files.h"
+#include "etcd_member/member_https.h"
 
 namespace flockfork {
 
 class MemberReporter {
  public:
-  // The first three arguments must outlive the object.
-  MemberReporter(const EtcdCluster& cluster, const MemberFiles& files, const MemberHttps& https,
-                 UniqueFd listener)
-      : cluster_(cluster), files_(files), https_(https), listener_(std::move(listener)) {}
+  // The first two arguments must outlive the object.
+  MemberReporter(const EtcdCluster& cluster, const MemberFiles& files, UniqueFd listener)
+      : cluster_(cluster), files_(files), listener_(std::move(listener)) {}
 
-  // Serves `report` and the member's snapshot from now on.
   void PublishReport(MemberReport report);
+  // Serves the published report and the member's snapshot from now on.
+  absl::Status StartServer();
   // Returns the reports in the order of the cluster's members. Fails unless every member answers.
   absl::StatusOr<std::vector<MemberReport>> FetchReports() const;
-  std::vector<absl::StatusOr<MemberReport>> FetchEachReport() const;
   absl::StatusOr<std::string> FetchSnapshot(size_t member_index) const;
 
   // Forks a child that follows etcd's log until this process exits. It keeps `report` up to date,
@@ -33,7 +31,6 @@ class MemberReporter {
 
   const EtcdCluster& cluster_;
   const MemberFiles& files_;
-  const MemberHttps& https_;
   const UniqueFd listener_;
   absl::Mutex mutex_;
   MemberReport report_ ABSL_GUARDED_BY(mutex_);

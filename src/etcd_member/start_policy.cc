@@ -55,25 +55,6 @@ absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t m
   return absl::UnavailableError("the members with newer logs start first");
 }
 
-absl::Status CheckStartBesideUnreportedMembers(std::span<const MemberReport> reports,
-                                               const MemberReport& self, size_t unreported_count) {
-  size_t preceding_count = unreported_count;
-  bool may_start = self.log.cluster_id != 0 && self.rollback_evidence.empty();
-  for (const MemberReport& member : reports) {
-    if (member.log.cluster_id != self.log.cluster_id) continue;
-    if (!member.rollback_evidence.empty()) {
-      may_start &= member.log.last_entry <= self.log.last_entry;
-    } else if (GetStartPriority(member) > GetStartPriority(self)) {
-      ++preceding_count;
-    }
-  }
-  if (may_start && preceding_count <= (reports.size() + unreported_count) / 2) {
-    return absl::OkStatus();
-  }
-  return absl::UnavailableError(
-      "the members with newer logs start first, beside those that run an earlier release");
-}
-
 absl::StatusOr<BootstrapPlan> PlanBootstrap(std::span<const MemberReport> reports) {
   uint64_t id_sum = 0;
   for (const MemberReport& member : reports) id_sum += member.init_id;

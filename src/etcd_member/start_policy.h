@@ -24,8 +24,6 @@ struct MemberReport {
   int64_t init_revision = 0;  // After its last entry; 0 if it had no data.
   uint64_t init_term = 0;     // Of its last entry; 0 if the data is a restored snapshot.
   std::string cluster_token;  // Empty until the member has started etcd.
-
-  size_t member_count = 0;  // In its etcd_endpoints.
 };
 
 LogPosition FindNewestEntry(std::span<const MemberReport> reports, uint64_t cluster_id);
@@ -34,12 +32,6 @@ LogPosition FindNewestEntry(std::span<const MemberReport> reports, uint64_t clus
 // members that may start has the newest log. That log has every committed entry, provided that
 // only a minority has old or no data.
 absl::Status CheckLogAllowsStart(std::span<const MemberReport> reports, size_t member_index);
-
-// The same if `unreported_count` further members run etcd under a release that sends no report. Any
-// of them may have the newest log, so only as many others start as make a majority with all of
-// them.
-absl::Status CheckStartBesideUnreportedMembers(std::span<const MemberReport> reports,
-                                               const MemberReport& self, size_t unreported_count);
 
 struct BootstrapPlan {
   std::string cluster_token;  // Gives the cluster and its members IDs that no earlier one had.

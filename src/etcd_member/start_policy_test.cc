@@ -55,27 +55,6 @@ TEST(StartPolicyTest, MajorityStartsAndEveryStartingMajorityHasTheNewestLog) {
   }
 }
 
-TEST(StartPolicyTest, EveryStartingMajorityIncludesAllMembersWithoutAReport) {
-  std::vector<MemberReport> reports = MakeReports({{2, 9}, {2, 5}});
-  const auto list_names = [&](size_t unreported_count) {
-    std::string names;
-    for (const MemberReport& report : reports) {
-      if (CheckStartBesideUnreportedMembers(reports, report, unreported_count).ok()) {
-        names += report.name;
-      }
-    }
-    return names;
-  };
-  EXPECT_EQ(list_names(1), "0");
-  EXPECT_EQ(list_names(3), "");
-  reports[0].rollback_evidence = "is a copy";
-  EXPECT_EQ(list_names(1), "");
-  reports = MakeReports({{2, 9}, {2, 5}, {2, 9}, {2, 9}});
-  EXPECT_EQ(list_names(1), "23");
-  reports[1].is_current = true;
-  EXPECT_EQ(list_names(1), "13");
-}
-
 TEST(StartPolicyTest, TermCountsBeforeIndex) {
   EXPECT_THAT(ListStartingMembers(MakeReports({{2, 90}, {3, 20}, {3, 21}})), ElementsAre(1, 2));
 }

@@ -7,10 +7,10 @@
 
 #include "base/descriptor_limit.h"
 #include "base/machine.h"
+#include "base/subprocess.h"
 #include "certificates/certificates.h"
 #include "certificates/host_config.h"
 #include "config/daemon_config.h"
-#include "etcd_member/etcd_member.h"
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
 #include "local/for_each_node.h"
@@ -87,8 +87,8 @@ absl::Status WriteNodeFiles(const PoolLayout& layout, const LocalPoolOptions& op
     FF_RETURN_IF_ERROR(authority.IssueCertificate(node.name, node.address, node.directory));
     std::filesystem::create_directory(node.GetDataDirectory());
     if (!node.is_store) return absl::OkStatus();
-    FF_ASSIGN_OR_RETURN(const auto config, LoadDaemonConfig(node.directory / kConfigFileName));
-    return InitializeEtcdMember(config);
+    FF_ASSIGN_OR_RETURN(const std::string program, FindProgram("flockfork-store"));
+    return RunProgram({program, "init", "--config", node.directory / kConfigFileName}).status();
   });
 }
 

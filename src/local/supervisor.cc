@@ -17,7 +17,7 @@
 #include "base/socket_io.h"
 #include "base/subprocess.h"
 #include "certificates/host_config.h"
-#include "etcd_member/member_files.h"
+#include "etcd_member/position_copy_path.h"
 #include "local/node_processes.h"
 #include "local/private_socket.h"
 #include "system/cgroup_delegation.h"
@@ -61,8 +61,8 @@ absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namesp
 
   const std::string config_path = node.directory / kConfigFileName;
   FF_ASSIGN_OR_RETURN(const std::string program,
-                      FindProgram(node.is_store ? "flockfork" : "flockforkd"));
-  if (node.is_store) return ExecuteProgram({program, "store", "run", "--config", config_path});
+                      FindProgram(node.is_store ? "flockfork-store" : "flockforkd"));
+  if (node.is_store) return ExecuteProgram({program, "run", "--config", config_path});
   return ExecuteProgram({program, "--config", config_path});
 }
 

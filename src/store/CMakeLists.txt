@@ -9,7 +9,7 @@ flockfork_add_library(store
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(store_testing
     SOURCES testing/test_etcd.cc
-    LIBRARIES ff_certificates ff_etcd_member ff_store GTest::gmock)
+    LIBRARIES ff_certificates ff_etcd_https ff_store GTest::gmock)
 endif()
 flockfork_add_test(etcd_client SOURCES etcd/etcd_client_test.cc LIBRARIES ff_store_testing)
 flockfork_add_test(store_quota SOURCES store_quota_test.cc LIBRARIES ff_store_testing)

@@ -96,6 +96,34 @@ def test_doctor_names_each_failure_and_its_remedy(create_pool, tmp_path):
     assert "TLS handshake with" in run_doctor(pool, "host0").stdout
 
 
+@pytest.mark.parametrize("version", ["3.4.22", "3.5.23"])
+def test_member_refuses_another_version_of_etcd(shared_pool, tmp_path, version):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+    (tmp_path / "etcd").chmod(0o755)
+    environment = shared_pool.environment | {"PATH": f"{tmp_path}:/usr/bin"}
+    command = ("store", "run", "--config", shared_pool.directory / "store0/flockforkd.toml")
+    result = shared_pool.run_command(*command, env=environment, check=False)
+    assert result.returncode == 1 and f'has version "{version}"' in result.stderr
+
+
+def test_report_port_requires_a_certificate_of_the_pool(shared_pool):
+    address = {row["host"]: row["address"] for row in shared_pool.read_json("local", "status")}
+    script = f"""if True:
+        import http.client, ssl, sys
+        context = ssl.create_default_context(cafile="ca.crt")
+        if sys.argv[1:]:
+            context.load_cert_chain(*sys.argv[1:])
+        connection = http.client.HTTPSConnection("{address['store0']}", 2381, context=context)
+        connection.request("GET", "/v1/report")
+        print(connection.getresponse().read())
+    """
+    command = ("local", "exec", "store1", "--", "/usr/bin/python3", "-c", script)
+    options = {"cwd": shared_pool.directory / "store1", "check": False}
+    result = shared_pool.run_command(*command, "host.crt", "host.key", **options)
+    assert "is_current" in result.stdout, result.stderr
+    assert shared_pool.run_command(*command, **options).stdout == ""
+
+
 def test_doctor_reports_missing_privileges(cli):
     command = ["setpriv", "--bounding-set=-sys_ptrace", FLOCKFORK_PATH, "doctor"]
     result = subprocess.run(command, env=cli.environment, capture_output=True, text=True)

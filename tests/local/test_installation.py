@@ -26,6 +26,7 @@ MANUAL_PAGE_TEXTS = {
     "flockfork-map-output": "--sort",
     "flockfork-map-programs": "minimap2",
     "flockfork-serve": "--parent",
+    "flockfork-store": "etcd_endpoints",
     "libflockfork": "ff_fork",
     "flockforkd": "data_directory",
 }

@@ -224,6 +224,30 @@ def test_running_member_with_a_changed_value_stops(create_pool, tmp_path, state)
     assert "is damaged" in pool.run_command(*init, check=False).stderr
 
 
+def test_member_is_not_added_while_the_others_differ(create_pool):
+    pool = create_pool(1)
+    leader, _, follower = sorted(STORES, key=lambda store: is_follower(pool, store))
+    pool.run_etcdctl(leader, "put", "key", "confirmed")
+    power_off(pool, [follower])
+    shutil.rmtree(pool.get_data_directory(follower) / "etcd")
+    pool.run_etcdctl(leader, "defrag")
+    with open(pool.get_data_directory(leader) / "etcd/member/snap/db", "r+b") as file:
+        os.pwrite(file.fileno(), b"corrupted", file.read().rindex(b"confirmed"))
+    members = pool.run_etcdctl(leader, "member", "list")
+    start_waiting_stores(pool, [follower], "have different data").kill()
+    assert pool.run_etcdctl(leader, "member", "list") == members
+
+
+def test_host_that_reaches_one_member_is_down_until_it_reaches_two(create_pool):
+    pool = create_pool(2)
+    address = {row["host"]: row["address"] for row in pool.read_json("local", "status")}["store1"]
+    pool.add_input_rules("host1", f"ip saddr != {address} tcp sport 2379 drop")
+    wait_until(lambda: "no majority of the members confirmed" in pool.read_daemon_log("host1"))
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] == "down")
+    pool.delete_input_rules("host1")
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] == "ready")
+
+
 def test_member_stops_when_its_directory_is_replaced(create_pool):
     pool = create_pool(1)
     directory = pool.get_data_directory("store1")
@@ -401,7 +425,10 @@ def test_member_at_a_new_address_waits_for_the_removal_of_the_old_one(create_poo
     assert len(pool.run_etcdctl("host0", "member", "list").splitlines()) == 3
 
 
-def test_member_that_the_operator_has_removed_does_not_add_itself(create_pool):
+@pytest.mark.parametrize("are_others_reconfigured", [False, True])
+def test_member_that_the_operator_has_removed_does_not_add_itself(
+    create_pool, are_others_reconfigured
+):
     pool = create_pool(3, network_only=True)
     hosts = ["host0", "host1", "host2"]
     start_members(pool, hosts, hosts, is_new_cluster=True)
@@ -415,8 +442,9 @@ def test_member_that_the_operator_has_removed_does_not_add_itself(create_pool):
         return len(pool.run_etcdctl("host0", "member", "list", check=False).splitlines()) == 2
 
     wait_until(remove_member)
-    power_off(pool, hosts[:2])
-    start_members(pool, hosts[:2], hosts[:2])
+    if are_others_reconfigured:
+        power_off(pool, hosts[:2])
+        start_members(pool, hosts[:2], hosts[:2])
     assert read_key(pool, "host0") == "confirmed"
     start_members(pool, hosts, ["host2"])
     wait_until(lambda: "have removed this one" in pool.read_daemon_log("host2"))
@@ -450,8 +478,8 @@ def start_member_of_0_4_0(pool, store):
     start_logged_command(pool, store, command)
 
 
-@pytest.mark.parametrize("steps", ["0 1 2", "01 2", "012"])
-def test_members_of_0_4_0_are_upgraded_in_any_groups(create_pool, steps):
+@pytest.mark.parametrize("steps", ["0 1 2", "012"])
+def test_members_of_0_4_0_are_upgraded_singly_or_together(create_pool, steps):
     pool = create_pool(1)
     members = pool.run_etcdctl("store0", "member", "list")
     power_off(pool, STORES)
@@ -552,6 +580,21 @@ def test_hosts_keep_the_results_that_a_restored_cluster_has_lost(create_pool, tm
     assert "etcd has returned to an earlier state" in pool.read_daemon_log("host1")
     pool.inject_fault("host0,host1", "restart")
     check_result_is_quarantined(pool, fork)
+
+
+def test_drain_fails_until_quarantined_results_are_moved_away(create_pool, tmp_path):
+    pool = create_pool(2)
+    back_up_stores(pool, STORES, tmp_path)
+    fork = commit_result(pool)
+    pool.inject_fault("host0,host1", "kill")
+    restore_cluster(pool, tmp_path)
+    pool.inject_fault("host0,host1", "restart")
+    result = pool.run_command("drain", "host1", check=False)
+    assert result.returncode == 1 and f"{fork.fork_id}/result-1-" in result.stderr
+    directory = pool.get_data_directory("host1") / "quarantine" / fork.fork_id
+    (path,) = wait_until(lambda: list(directory.glob("result-1-*")))
+    shutil.move(path, tmp_path)
+    pool.run_command("drain", "host1")
 
 
 def test_daemon_notices_a_restore_whose_revision_has_passed_its_own(create_pool, tmp_path):
