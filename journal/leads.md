@@ -65,7 +65,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `core` | `ff_fork` of a fork that is being removed gave `-ECANCELED` without a reason | Seen once |
 | | Task crashes rewrite large member records: 32 crashes per second grew etcd's database to 275 MB | Dozens of clones were not tried |
 | | Without prefetch, nested clones stalled for up to 19 s | Seen. None failed |
-| `operator` | A record with a wrong checksum in the only surviving member may stop `forks`, retention and `remove` | Not tried |
+| `operator` | A record with a wrong checksum in the only surviving member may stop `forks`, retention and `remove` | Fixed for `remove`: [record_with_wrong_checksum_cannot_be_removed](bugs/record_with_wrong_checksum_cannot_be_removed.md) |
 | | A moved member that returns with its old settings advises the removal of its successor | Fixed: [member_removed_with_etcdctl_adds_itself](bugs/member_removed_with_etcdctl_adds_itself.md) |
 | | `DiscardData` deletes an earlier discarded copy; `ProbeDisk` ignores write errors; `drain` exits at a failed listing | No broken promise, by reading |
 | | Retention ignores a fork that serves a nested one | Not reproduced in one run |

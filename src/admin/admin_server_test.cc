@@ -9,6 +9,7 @@
 #include "client/admin_client.h"
 #include "client/framing.h"
 #include "results/clone_log.h"
+#include "store/schema.h"
 
 namespace flockfork {
 namespace {
@@ -122,6 +123,16 @@ TEST_F(AdminServerTest, RemovesAFinishedForkWhoseLostCloneServedANestedFork) {
   GetValue(store_.UpdateMember("f", 1, end_without_exit, GetTestDeadline()));
   FinishFork("f", GetUnixMicroseconds());
   EXPECT_OK(client_.RemoveFork("f"));
+}
+
+TEST_F(AdminServerTest, OnlyRootRemovesAForkWithACorruptRecord) {
+  GetValue(RunOperations(store_.GetEtcdClient(), {MakePut(GetRecordKey("f"), "\xff")},
+                         GetTestDeadline()));
+  EXPECT_EQ(client_.InspectFork("f").status().code(), StatusCode::kDataLoss);
+  const bool is_root = geteuid() == 0;
+  EXPECT_EQ(client_.RemoveFork("f").ok(), is_root);
+  EXPECT_EQ(client_.InspectFork("f").status().code(),
+            is_root ? StatusCode::kNotFound : StatusCode::kDataLoss);
 }
 
 TEST_F(AdminServerTest, WaitTimesOutAndThenOutlastsItsDaemon) {

@@ -117,17 +117,8 @@ absl::Status AdminSession::RunOperation() {
       return SendLog();
     case Request::KILL_FORK:
       return KillFork().status();
-    case Request::REMOVE_FORK: {
-      FF_ASSIGN_OR_RETURN(const ForkState state, KillFork());
-      // The janitor finishes a fork whose hosts are lost without recording its clones' exits.
-      if (!state.HasEnded() && std::ranges::any_of(state.members, IsServingNestedFork)) {
-        return absl::FailedPreconditionError(
-            absl::StrFormat("the clones of fork %s have ended, but a fork that one of them made "
-                            "still needs its pages; wait for that fork, or kill it",
-                            request_.fork_id()));
-      }
-      return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
-    }
+    case Request::REMOVE_FORK:
+      return KillAndRemoveFork();
     case Request::DRAIN_HOST:
     case Request::RESUME_HOST:
     case Request::FORGET_HOST:
@@ -332,6 +323,28 @@ absl::StatusOr<ForkState> AdminSession::KillFork() {
     return state.record.phase() != proto::ForkRecord::COMMITTED || Clock::now() >= deadline;
   }));
   return last_state;
+}
+
+absl::Status AdminSession::KillAndRemoveFork() {
+  absl::StatusOr<ForkState> killed_state = KillFork();
+  // The owner of a corrupt record is unknown. Its tombstone lists no result, so the hosts
+  // quarantine them.
+  if (absl::IsDataLoss(killed_state.status())) {
+    if (peer_.uid != 0 || !container_id_.empty()) {
+      return AddContext(killed_state.status(), "only root can remove this fork");
+    }
+    killed_state = ForkState();
+    killed_state->record.set_fork_id(request_.fork_id());
+  }
+  FF_ASSIGN_OR_RETURN(const ForkState state, std::move(killed_state));
+  // The janitor finishes a fork whose hosts are lost without recording its clones' exits.
+  if (!state.HasEnded() && std::ranges::any_of(state.members, IsServingNestedFork)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the clones of fork %s have ended, but a fork that one of them made "
+                        "still needs its pages; wait for that fork, or kill it",
+                        request_.fork_id()));
+  }
+  return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
 }
 
 absl::Status AdminSession::ChangeHost() {

@@ -49,6 +49,7 @@ class AdminSession {
   absl::Status SendProgress();
   absl::Status SendTimelines();
   absl::StatusOr<ForkState> KillFork();
+  absl::Status KillAndRemoveFork();
   absl::Status ChangeHost();
 
   const HostContext& context_;

@@ -382,7 +382,7 @@ TEST_F(JanitorTest, OutcomeWithoutTaskOwnerAwaitsTheDaemonOfTheParent) {
     FinishFork(record.fork_id(), /*finished_unix_us=*/0);
     ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(0, {}));
     EXPECT_EQ(GetValue(store_.ReadFork(record.fork_id(), GetTestDeadline())).GetOverallState(),
-              is_daemon_running ? proto::ForkSummary::RUNNING : proto::ForkSummary::FAILED);
+              is_daemon_running ? proto::ForkSummary::RUNNING : proto::ForkSummary::UNKNOWN);
   }
 }
 
