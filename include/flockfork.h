@@ -311,9 +311,9 @@ ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capac
  * `cluster` can be a standalone task queue. */
 int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster);
 
-/* In a clone with the mounts of a container, whose temporary directories can be in memory: returns
- * a descriptor of a new file without a name, on the disk of the host's /var/tmp. Fails with
- * -ENOTSUP in any other clone, which can create one itself. */
+/* In a clone with served files or the mounts of a container, whose temporary directories can be in
+ * memory: returns a descriptor of a new file without a name, on the disk of the host's /var/tmp.
+ * Fails with -ENOTSUP in any other clone, which can create one itself. */
 int ff_open_scratch_file(const ff_cluster* cluster);
 
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork

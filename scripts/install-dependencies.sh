@@ -7,7 +7,7 @@
 set -euo pipefail
 
 build_packages=(
-  cmake dpkg-dev file g++ lowdown make ninja-build patchelf pkg-config python3
+  ccache cmake dpkg-dev file g++ lld lowdown make ninja-build patchelf pkg-config python3
   libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
   libhts3 libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
@@ -22,7 +22,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
   munge slurm-wlm snakemake
-  bubblewrap ca-certificates e2fsprogs kmod qemu-system-x86 strace systemd
+  acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   curl git isal lz4 man-db zstd
 )
 

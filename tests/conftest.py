@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from containers import Site
+from file_views import ViewPool, run_view_pool
 from local_pool import FLOCKFORK_PATH, LocalPool
 from map_jobs import build_indexes
 
@@ -69,6 +70,18 @@ def shared_pool() -> Iterator[LocalPool]:
 def site(shared_pool: LocalPool) -> Iterator[Site]:
     with tempfile.TemporaryDirectory(prefix="flockfork-site-", dir="/tmp") as directory:
         yield Site(shared_pool, Path(directory))
+
+
+@pytest.fixture(scope="session")
+def view_pool() -> Iterator[ViewPool]:
+    """Like shared_pool, but each of its four hosts has a directory of its own."""
+    with run_view_pool(_run_pool, 4) as pool:
+        yield pool
+
+
+@pytest.fixture
+def view(view_pool: ViewPool, tmp_path: Path) -> ViewPool:
+    return view_pool.create_subdirectory(tmp_path.name)
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

@@ -14,3 +14,6 @@ target_link_libraries(load_guest PRIVATE ff_bench_guest)
 
 add_executable(latency_guest latency_guest.cc)
 target_link_libraries(latency_guest PRIVATE ff_bench_guest)
+
+add_executable(process_start_guest process_start_guest.cc)
+target_link_libraries(process_start_guest PRIVATE ff_bench_guest)

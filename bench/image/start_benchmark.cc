@@ -92,7 +92,8 @@ void RunBenchmark(const char* image_mib, size_t process_count) {
   spec.set_generation_id(std::string(sizeof GenerationSecret::id, '\0'));
   spec.set_generation_key(std::string(sizeof GenerationSecret::key, '\0'));
   spec.set_serialized_descriptor(snapshot->GetDescriptor().SerializeAsString());
-  const auto image = OpenForkImage(host.GetPager(), spec, {}, /*snapshot=*/nullptr).value();
+  const auto image =
+      OpenForkImage(host.GetPager(), /*files=*/nullptr, spec, {}, /*snapshot=*/nullptr).value();
   const PageRange all_pages{0, image->descriptor.layout().page_count()};
   RunInParallel(all_pages.page_count / kPagesPerHugePage + 1, 4, [&](size_t index) {
     host.GetTransport().GetLastSession().SendPages(

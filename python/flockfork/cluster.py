@@ -21,12 +21,10 @@ from typing import IO, Any, NoReturn
 from ._buffers import Buffer, borrow_buffer
 from ._event_loops import call_fork_function
 from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
-from ._import_guard import install_import_guard, record_module_names
 from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_CALLING_THREAD, FF_FORK_CANCELLABLE, FF_FORK_ELASTIC
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
-from ._temporary_directory import forget_missing_temporary_directory
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
 
@@ -282,7 +280,6 @@ def fork_with_attributes(
     prepare_clone: Hook = lambda: None,
 ) -> Cluster:
     """Each clone calls `prepare_clone` before the program's hooks."""
-    record_module_names()
     prefetch_interpreter()
     fork_hooks = collect_fork_hooks()
     interrupts: list[BaseException] = []
@@ -345,8 +342,6 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
 
 def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook]) -> None:
     try:
-        install_import_guard()
-        forget_missing_temporary_directory()
         prepare_clone()
         run_fork_hooks(fork_hooks)
         for hook in _clone_hooks:

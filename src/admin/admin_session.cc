@@ -268,10 +268,13 @@ absl::Status AdminSession::SendLog() {
   request.mutable_key()->set_clone_id(request_.clone_id());
   request.set_attempt(request_.attempt());
   request.set_offset(request_.offset());
+  request.set_selects_files(request_.selects_files());
   const absl::Status status = context_.MakeReplicaClient().ReadLog(
       host_name, request, std::bind_front(&AdminSession::SendData, this));
-  if (absl::IsNotFound(status)) return absl::NotFoundError("the log is not on " + host_name);
-  return status;
+  if (!absl::IsNotFound(status)) return status;
+  return absl::NotFoundError(absl::StrCat(
+      request.selects_files() ? "the clone has left no files on " : "the log is not on ",
+      host_name));
 }
 
 absl::Status AdminSession::SendParents() const {

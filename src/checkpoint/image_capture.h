@@ -46,6 +46,7 @@ class ImageCapture {
   // Returns null unless DescribeImage has completed the image.
   std::unique_ptr<FrozenImage> TakeImage() { return is_complete_ ? std::move(image_) : nullptr; }
   const std::shared_ptr<const PageOrigins>& GetOrigins() const { return origins_; }
+  std::shared_ptr<const FileRoots> GetFileRoots() const { return namespaces_.GetFileRoots(); }
 
  private:
   absl::Status DescribeSnapshot(const std::shared_ptr<SnapshotProcess>& snapshot);

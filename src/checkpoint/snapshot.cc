@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <thread>
+
 #include "base/thread_start.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/blocking_worker.h"
@@ -9,9 +11,21 @@
 #include "checkpoint/process_capture.h"
 #include "checkpoint/threads/guest_threads.h"
 #include "checkpoint/threads/tracer_threads.h"
+#include "process/kernel_time.h"
 
 namespace flockfork {
 namespace {
+
+// File timestamps come from a clock that advances once a tick. After this wait, a file that was
+// written before `time` is older than any that is written later.
+void WaitForFileClock(const timespec& time) {
+  constexpr Duration kMaxTickDuration = 20ms;
+  const TimePoint deadline = Clock::now() + kMaxTickDuration;
+  while (ToNanoseconds(ReadClock(CLOCK_REALTIME_COARSE)) <= ToNanoseconds(time) &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(200us);
+  }
+}
 
 // One pause of the guest, and the description of what it froze. A tracer thread handles the guest's
 // threads, while `worker` reads its files and memory.
@@ -53,6 +67,7 @@ class CaptureAttempt {
   const agent_protocol::Hello& hello_;
   BlockingWorker& worker_;
   std::shared_ptr<ImageCapture> capture_;
+  const timespec call_time_ = ReadClock(CLOCK_REALTIME);
   Duration pause_duration_{};
 };
 
@@ -86,6 +101,7 @@ absl::Status CaptureAttempt::TraceGuest() {
   FF_RETURN_IF_ERROR(CheckAgent(threads->GetCallerTid()));
   PostStep(&ImageCapture::CheckAgentCode, threads->GetCallerTid());
   FF_RETURN_IF_ERROR(WaitForSteps());
+  WaitForFileClock(call_time_);
   FF_RETURN_IF_ERROR(threads->AttachOtherThreads());
 
   const TimePoint pause_start = Clock::now();
@@ -185,6 +201,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> Snapshot::Capture(const CaptureRequest
     snapshot->image_ = capture.TakeImage();
     if (snapshot->image_ == nullptr) continue;
     snapshot->origins_ = capture.GetOrigins();
+    snapshot->file_roots_ = capture.GetFileRoots();
     snapshot->descriptor_ = std::move(capture.GetDescriptor());
     return snapshot;
   }

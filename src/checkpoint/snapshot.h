@@ -13,6 +13,7 @@ namespace flockfork {
 
 class FrozenImage;
 class PageOrigins;
+struct FileRoots;
 
 // The frozen state of a guest. It outlives the guest, and ends with this object or the daemon.
 // Thread-safe.
@@ -33,6 +34,7 @@ class Snapshot : public PageSource {
   Duration GetCopyDuration() const { return copy_duration_; }
   // A copy of the result retains the snapshot process after this object has ended.
   const std::shared_ptr<const PageOrigins>& GetOrigins() const { return origins_; }
+  const std::shared_ptr<const FileRoots>& GetFileRoots() const { return file_roots_; }
 
   // Padding and zero runs read as zeros. DataLoss is permanent: the snapshot process was killed,
   // or a file that backs the range has changed since the fork.
@@ -44,6 +46,7 @@ class Snapshot : public PageSource {
   proto::Descriptor descriptor_;
   std::unique_ptr<FrozenImage> image_;
   std::shared_ptr<const PageOrigins> origins_;
+  std::shared_ptr<const FileRoots> file_roots_;
   Duration pause_duration_{};
   Duration copy_duration_{};
 };

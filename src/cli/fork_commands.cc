@@ -29,6 +29,7 @@ struct ForkArguments {
   std::optional<uint32_t> clone_id;
   std::string output_path;
   double timeout_seconds = kMaxTimeoutSeconds;
+  bool selects_files = false;
   bool is_json = false;
   bool is_single_frame = false;
 };
@@ -190,12 +191,18 @@ void AddOutputCommands(CLI::App& app) {
       .add_option("--output-directory", values->output_path, "Created if necessary")
       ->type_name("DIR")
       ->required();
-  builder
-      .AddForkCommand("logs", "Print the clones' standard output and error",
-                      [](const AdminClient& client, const ForkArguments& arguments) {
-                        return PrintLogs(client, arguments.fork_id, arguments.clone_id);
-                      })
-      .add_option("CLONE_ID", values->clone_id, "Default: all clones");
+  CLI::App& logs = builder.AddForkCommand(
+      "logs", "Print the clones' standard output and error",
+      [](const AdminClient& client, const ForkArguments& arguments) {
+        return arguments.selects_files
+                   ? PrintWrittenFiles(client, arguments.fork_id, *arguments.clone_id)
+                   : PrintLogs(client, arguments.fork_id, arguments.clone_id);
+      });
+  CLI::Option* const clone_id =
+      logs.add_option("CLONE_ID", values->clone_id, "Default: all clones");
+  logs.add_flag("--files", values->selects_files,
+                "Write a tar archive of the files that only this clone could see")
+      ->needs(clone_id);
   builder.AddForkCommand("report", "Write a fork's timeline as one HTML file", WriteReport)
       .add_option("--output", values->output_path,
                   "Default: standard output, or fork-FORK_ID.html if that is a terminal")

@@ -10,6 +10,7 @@
 #include "config/daemon_config.h"
 #include "local/faults.h"
 #include "local/for_each_node.h"
+#include "local/host_directories.h"
 #include "local/pool_lifecycle.h"
 #include "protocol/guest_protocol.h"
 
@@ -104,6 +105,10 @@ void AddUpCommand(CLI::App& local) {
                   "CPUs that deliver packets in a multicast pool; 0 leaves it to each sender's")
       ->capture_default_str()
       ->check(CLI::Range(0, CPU_SETSIZE));
+  command
+      .add_option("--host-directory", options->host_directories,
+                  "Give each host an empty file system of its own at this path; repeatable")
+      ->type_name("PATH");
   command.add_option("--set", options->settings, "A setting of every flockforkd; repeatable")
       ->type_name("KEY=VALUE");
   command.add_flag("--network-only", options->is_network_only, "Start no etcd and no flockforkd");
@@ -176,6 +181,7 @@ void AddExecCommand(CLI::App& local) {
     FF_ASSIGN_OR_RETURN(const Node node, pool.GetLayout().FindNode(*node_name));
     FF_ASSIGN_OR_RETURN(const NetworkNamespace node_namespace, pool.OpenNamespace(node));
     FF_RETURN_IF_ERROR(node_namespace.Enter());
+    FF_RETURN_IF_ERROR(EnterHostDirectories(pool.GetLayout(), node));
     setenv(guest_protocol::kSocketPathVariable, (node.directory / kGuestSocketName).c_str(), 1);
     return ExecuteProgram(*program);
   });

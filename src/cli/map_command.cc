@@ -50,6 +50,7 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   arguments.options.clone_hosts = ResolveCloneHosts(clone_hosts);
   FF_ASSIGN_OR_RETURN(const HostLocation host,
                       LocateHost(arguments.program.launch_options.host_name));
+  FF_RETURN_IF_ERROR(EnterHostFiles(host));
   setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CheckCloneHosts(clone_hosts, arguments.parent_name ? nullptr : &host,

@@ -15,6 +15,7 @@ struct ServeArguments {
 absl::Status RunServeCommand(const ServeArguments& arguments) {
   const MapProgram& program = arguments.program;
   FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(program.launch_options.host_name));
+  FF_RETURN_IF_ERROR(EnterHostFiles(host));
   return ServeResidentParent(
       {arguments.name, host.admin_socket_path, program.command, program.profile_options},
       std::bind_front(ExecuteWithShim, program.launch_options));

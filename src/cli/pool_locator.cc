@@ -1,6 +1,7 @@
 #include "cli/pool_locator.h"
 
 #include "config/daemon_config.h"
+#include "local/host_directories.h"
 #include "local/running_pool.h"
 #include "protocol/guest_protocol.h"
 
@@ -51,7 +52,15 @@ absl::StatusOr<std::vector<HostLocation>> LocateLiveHosts() {
   return hosts;
 }
 
+absl::Status EnterHostFiles(const HostLocation& host) {
+  if (host.host_name.empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const PoolLayout layout, PoolLayout::Load(GetPoolDirectory()));
+  FF_ASSIGN_OR_RETURN(const Node node, layout.FindNode(host.host_name));
+  return EnterHostDirectories(layout, node);
+}
+
 absl::Status EnterHost(const HostLocation& host) {
+  FF_RETURN_IF_ERROR(EnterHostFiles(host));
   if (host.host_name.empty() || geteuid() != 0) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const PoolLayout layout, PoolLayout::Load(GetPoolDirectory()));
   FF_ASSIGN_OR_RETURN(const Node node, layout.FindNode(host.host_name));

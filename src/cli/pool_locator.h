@@ -26,6 +26,10 @@ absl::StatusOr<HostLocation> LocateHost(const std::string& host_name);
 // hosts, with the paused and isolated ones last. Does not check that the daemons run.
 absl::StatusOr<std::vector<HostLocation>> LocateLiveHosts();
 
+// Gives the calling process the files of `host`, if its local pool has host directories. Call it
+// before starting threads.
+absl::Status EnterHostFiles(const HostLocation& host);
+
 // Makes the calling process and its future children processes of `host`, so that they use its link
 // and `flockfork local fault` reaches them. Call it before starting threads. Does nothing for this
 // machine's daemon. An unprivileged caller keeps its own network namespace.

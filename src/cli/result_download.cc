@@ -55,6 +55,13 @@ absl::Status PrintLog(const AdminClient& client, const std::string& fork_id, uin
   return status;
 }
 
+absl::Status CheckCloneId(const proto::ForkDetails& fork, uint32_t clone_id) {
+  const uint32_t clone_count = fork.record().clone_hosts_size();
+  if (clone_id != 0 && clone_id <= clone_count) return absl::OkStatus();
+  return absl::OutOfRangeError(absl::StrFormat("fork %s has clones 1 to %d and no clone %d",
+                                               fork.record().fork_id(), clone_count, clone_id));
+}
+
 }  // namespace
 
 absl::Status DownloadResults(const AdminClient& client, const std::string& fork_id,
@@ -87,10 +94,7 @@ absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
                        std::optional<uint32_t> clone_id) {
   FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
   const uint32_t clone_count = fork.record().clone_hosts_size();
-  if (clone_id && (*clone_id == 0 || *clone_id > clone_count)) {
-    return absl::OutOfRangeError(absl::StrFormat("fork %s has clones 1 to %d and no clone %d",
-                                                 fork_id, clone_count, *clone_id));
-  }
+  if (clone_id) FF_RETURN_IF_ERROR(CheckCloneId(fork, *clone_id));
   int missing_count = 0;
   for (uint32_t id = clone_id.value_or(1); id <= clone_id.value_or(clone_count); ++id) {
     const uint32_t last_attempt = fork.members(static_cast<int>(id)).attempt();
@@ -106,6 +110,18 @@ absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
   }
   if (missing_count == 0) return absl::OkStatus();
   return absl::UnavailableError(absl::StrCat("the logs of ", missing_count, " clones are missing"));
+}
+
+absl::Status PrintWrittenFiles(const AdminClient& client, const std::string& fork_id,
+                               uint32_t clone_id) {
+  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
+  FF_RETURN_IF_ERROR(CheckCloneId(fork, clone_id));
+  if (isatty(STDOUT_FILENO) != 0) {
+    return absl::InvalidArgumentError(
+        "--files writes a tar archive; append `| tar -x` or `> FILE`");
+  }
+  return client.ReadLog(fork_id, clone_id, fork.members(static_cast<int>(clone_id)).attempt(),
+                        std::bind_front(WriteFully, STDOUT_FILENO), /*selects_files=*/true);
 }
 
 }  // namespace flockfork

@@ -1,2 +1,2 @@
 flockfork_list_sources(sources test_sources)
-flockfork_add_library(client SOURCES ${sources} LIBRARIES ff_admin_proto ff_base ff_chunk_codec)
+flockfork_add_library(client SOURCES ${sources} LIBRARIES ff_admin_proto ff_chunk_codec ff_framing)

@@ -145,9 +145,10 @@ absl::Status AdminClient::MarkCollected(const std::string& fork_id, uint32_t clo
 }
 
 absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
-                                  const DataConsumer& consume) const {
+                                  const DataConsumer& consume, bool selects_files) const {
   Request request = MakeRequest(Request::READ_LOG, fork_id, clone_id);
   request.set_attempt(attempt);
+  request.set_selects_files(selects_files);
   return ReadData(std::move(request), CreateDecodingConsumer(consume));
 }
 

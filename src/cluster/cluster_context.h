@@ -8,6 +8,7 @@ namespace flockfork {
 class Admission;
 class ChannelPool;
 class DataDirectory;
+class FileService;
 class ForkQueue;
 class ForkStore;
 class HostCgroups;
@@ -36,6 +37,7 @@ struct ClusterContext {
   ResultService& results;
   ForkQueue& queue;
   HostCgroups* cgroups = nullptr;  // Null if clones have no limits.
+  FileService* files = nullptr;    // Null if clones have the files of this host.
 };
 
 }  // namespace flockfork

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "cluster/files/file_service.h"
+#include "files/generation_files.h"
 #include "paging/pager.h"
 #include "restore/descriptor_validation.h"
 
@@ -30,8 +32,9 @@ absl::Status ValidateDelta(const proto::ImageDelta& delta, uint64_t page_count) 
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
-    Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot, std::function<bool()> has_snapshot_exited) {
+    Pager& pager, FileService* files, proto::GenerationSpec spec, const proto::PageGroup& group,
+    std::shared_ptr<PageSource> snapshot, std::shared_ptr<const FileRoots> file_roots,
+    std::function<bool()> has_snapshot_exited) {
   auto image = std::make_shared<ForkImage>();
   image->has_snapshot_exited = std::move(has_snapshot_exited);
   GenerationSecret secret;
@@ -58,6 +61,10 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
   config.group = ToPeerGroup(group);
   config.snapshot = std::move(snapshot);
   FF_ASSIGN_OR_RETURN(image->generation, pager.OpenGeneration(std::move(config)));
+  if (files != nullptr) {
+    image->files = files->OpenGeneration(spec, image->descriptor, std::move(file_roots));
+    image->files->UpdateGroup(group.servers(), group.receivers());
+  }
   image->spec = std::move(spec);
   return image;
 }

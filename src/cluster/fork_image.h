@@ -11,20 +11,25 @@
 
 namespace flockfork {
 
+class FileService;
+class GenerationFiles;
 class Pager;
+struct FileRoots;
 
 // One fork's generation, opened on this host.
 struct ForkImage {
   proto::GenerationSpec spec;
   proto::Descriptor descriptor;
   std::shared_ptr<Generation> generation;
+  std::shared_ptr<GenerationFiles> files;  // Null if ClusterContext::files is.
   std::function<bool()> has_snapshot_exited = [] { return false; };  // Only on the parent's host.
 };
 
-// Validates `spec` and joins `group`. `snapshot` is null except on the parent's host.
+// Validates `spec` and joins `group`. `snapshot` and `file_roots` are null except on the parent's
+// host.
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
-    Pager& pager, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot,
+    Pager& pager, FileService* files, proto::GenerationSpec spec, const proto::PageGroup& group,
+    std::shared_ptr<PageSource> snapshot, std::shared_ptr<const FileRoots> file_roots = nullptr,
     std::function<bool()> has_snapshot_exited = [] { return false; });
 
 // Returns the size of the pages in `layout` that hold data.

@@ -120,6 +120,17 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadMebibytes("cache.spare_limit_mib", unused_bytes);
 }
 
+void ReadFileSettings(TableReader& reader, DaemonConfig::Files& files) {
+  reader.ReadStrings("files.host_paths", files.host_paths);
+  if (!std::ranges::all_of(files.host_paths, [](const std::filesystem::path& path) {
+        return path.is_absolute() && path.lexically_normal().has_relative_path();
+      })) {
+    reader.RejectValue("files.host_paths", "an array of absolute paths other than \"/\"");
+  }
+  reader.ReadBoolean("files.serve_all_mounts", files.serves_all_mounts);
+  reader.ReadMebibytes("files.cache_limit_mib", files.cache_limit_bytes);
+}
+
 void ReadTransport(TableReader& reader, TransportOptions& transport) {
   reader.ReadChoice("transport.fan_out", transport.fan_out,
                     {{"auto", FanOut::kAuto},
@@ -189,6 +200,7 @@ absl::StatusOr<DaemonConfig> ParseDaemonConfig(std::string_view text,
   reader.ReadPath("data_directory", config.data_directory);
   ReserveDiskForEtcd(config);
   ReadLimits(reader, config);
+  ReadFileSettings(reader, config.files);
   ReadTransport(reader, config.transport);
   reader.ReadPath("runtime_directory", config.runtime_directory);
   reader.ReadChoice(

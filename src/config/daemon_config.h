@@ -35,6 +35,16 @@ struct DaemonConfig {
     uint64_t limit_bytes = 0;  // Default: memory_limit_bytes.
   };
 
+  struct Files {
+    std::vector<std::string>
+        host_paths;  // Where clones have this host's files, not their parent's.
+    // Serves also the mounts that this host shares with the parent's, and the operating system. Off
+    // because it is slower and keeps all writes private. Turn it on to try a program on a local
+    // pool as it would run on separate machines. See journal/file-view.md.
+    bool serves_all_mounts = false;
+    uint64_t cache_limit_bytes = uint64_t{16} << 30;
+  };
+
   std::string host_name;  // Default: the kernel's host name.
   std::string address;    // The IPv4 address at which other hosts reach this one.
   uint16_t control_port = 7420;
@@ -72,6 +82,7 @@ struct DaemonConfig {
   TransportOptions transport;  // Its endpoint is address and page_port.
   bool is_huge_page_collapse_enabled = true;
   Cache cache;
+  Files files;
 
   std::filesystem::path GetGuestSocketPath() const { return runtime_directory / kGuestSocketName; }
   std::filesystem::path GetAdminSocketPath() const { return runtime_directory / kAdminSocketName; }

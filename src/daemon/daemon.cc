@@ -14,6 +14,7 @@
 #include "base/text_file.h"
 #include "base/unix_server.h"
 #include "cluster/container_id.h"
+#include "cluster/files/file_service.h"
 #include "cluster/host/control_service.h"
 #include "cluster/launch/parent_history.h"
 #include "cluster/placement/image_publisher.h"
@@ -196,9 +197,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   cgroups = EnableCloneLimits(cgroup_subtree, config, *pager, admission);
   ParentHistory parent_history;
   ForkQueue queue(*etcd, *registry, hosts);
+  FileService files(config, this_host, *data_directory, *channels);
   const ClusterContext context{config,  this_host, admission,       *channels, forks,
                                hosts,   *registry, *data_directory, *pager,    parent_history,
-                               results, queue,     cgroups.get()};
+                               results, queue,     cgroups.get(),   &files};
   ForkTable table(context);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
@@ -220,7 +222,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
-        {&control, &parents, &results.GetRpcService()}, [&tasks](UniqueFd socket) {
+        {&control, &parents, &results.GetRpcService(), &files.GetRpcService()},
+        [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();
         });
     FF_RETURN_IF_ERROR(control_port.status());

@@ -16,7 +16,7 @@ absl::Status ServeForkCheck(const DaemonConfig& config, ForkTable& table, const 
     DescribeEnclosingAttempt(attempt, request);
   FF_RETURN_IF_ERROR(connection.SendReply());
   FF_ASSIGN_OR_RETURN(const auto snapshot, Snapshot::Capture(request));
-  return connection.SendReply(snapshot->GetDescriptor().confinement().mounts().empty() ? 0 : 1);
+  return connection.SendReply(snapshot->GetDescriptor().confinement().has_own_mounts() ? 1 : 0);
 }
 
 }  // namespace flockfork

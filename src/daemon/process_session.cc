@@ -75,9 +75,9 @@ absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
 }
 
 absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* attempt) {
-  if (attempt == nullptr || attempt->GetDescriptor().confinement().mounts().empty()) {
-    return MakeGuestError(ENOTSUP,
-                          "only a clone with the mounts of a container can make this call");
+  if (attempt == nullptr || attempt->GetProcess().GetView().plan.empty()) {
+    return MakeGuestError(
+        ENOTSUP, "only a clone with served files or the mounts of a container can make this call");
   }
   FF_ASSIGN_OR_RETURN(const UniqueFd file,
                       CreateScratchFile(attempt->GetDescriptor().threads(0).credentials()));

@@ -5,6 +5,7 @@
 #include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
@@ -82,6 +83,11 @@ absl::Status CheckReadable(const char* path) {
   return file.IsValid() ? absl::OkStatus() : MakeErrnoError("cannot open %s", path);
 }
 
+absl::Status CheckOverlayFileSystem() {
+  const UniqueFd context(fsopen("overlay", FSOPEN_CLOEXEC));
+  return context.IsValid() ? absl::OkStatus() : MakeErrnoError("fsopen of overlay failed");
+}
+
 absl::Status CheckHugePages() {
   FF_ASSIGN_OR_RETURN(const std::string modes,
                       ReadTextFile("/sys/kernel/mm/transparent_hugepage/enabled"));
@@ -123,9 +129,8 @@ std::vector<Diagnosis> DiagnoseMachine() {
       {"page map", CheckReadable("/proc/self/pagemap"),
        "Use a kernel with CONFIG_PROC_PAGE_MONITOR."},
       {"flockforkd", CheckPrograms({"flockforkd"}), "Install it beside flockfork or in PATH."},
-      {"FUSE", CheckReadable("/dev/fuse"),
-       "Run `modprobe fuse`. Without it, clones cannot read files that only the parent's host has.",
-       /*is_required=*/false},
+      {"FUSE", CheckReadable("/dev/fuse"), "Run `modprobe fuse`."},
+      {"overlay file system", CheckOverlayFileSystem(), "Run `modprobe overlay` as root."},
       {"transparent huge pages", CheckHugePages(),
        "Run `echo madvise > /sys/kernel/mm/transparent_hugepage/enabled`.", /*is_required=*/false},
   };

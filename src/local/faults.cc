@@ -10,6 +10,7 @@
 #include "config/daemon_config.h"
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
+#include "local/host_directories.h"
 #include "local/node_processes.h"
 
 namespace flockfork {
@@ -82,6 +83,7 @@ absl::Status WipeNode(const RunningPool& pool, const Node& node) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     std::filesystem::remove_all(entry);
   }
+  ResetHostDirectories(pool.GetLayout(), node);
   return RestartNode(pool, node);
 }
 

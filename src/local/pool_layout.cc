@@ -52,8 +52,9 @@ std::filesystem::path GetPoolAlias(const std::filesystem::path& directory) {
   return absl::StrFormat("/run/flockfork-pool-%016x", std::hash<std::string>()(path));
 }
 
-PoolLayout::PoolLayout(const std::filesystem::path& directory, int host_count)
-    : directory_(GetPoolAlias(directory)) {
+PoolLayout::PoolLayout(const std::filesystem::path& directory, int host_count,
+                       std::vector<std::string> host_directories)
+    : directory_(GetPoolAlias(directory)), host_directories_(std::move(host_directories)) {
   if (directory_.empty()) {
     const bool is_short = directory.native().size() <= kMaxDirectoryBytes;
     directory_ = is_short ? directory : std::filesystem::weakly_canonical(directory);
@@ -93,12 +94,14 @@ absl::StatusOr<PoolLayout> PoolLayout::Load(const std::filesystem::path& directo
         "release that started it",
         (directory / kPoolFileName).string(), version, kFormatVersion));
   }
-  return PoolLayout(directory, pool.at("host_count").get<int>());
+  return PoolLayout(directory, pool.at("host_count").get<int>(),
+                    pool.value("host_directories", std::vector<std::string>()));
 }
 
 absl::Status PoolLayout::Save() const {
   return ReplaceJsonFile(directory_ / kPoolFileName, {{"format_version", kFormatVersion},
-                                                      {"host_count", nodes_.size() - kStoreCount}});
+                                                      {"host_count", nodes_.size() - kStoreCount},
+                                                      {"host_directories", host_directories_}});
 }
 
 void PoolLayout::RemoveFiles() const {

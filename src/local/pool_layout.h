@@ -55,7 +55,8 @@ std::filesystem::path GetPoolAlias(const std::filesystem::path& directory);
 class PoolLayout {
  public:
   // All paths of the layout use the alias of `directory`, if it needs one.
-  PoolLayout(const std::filesystem::path& directory, int host_count);
+  PoolLayout(const std::filesystem::path& directory, int host_count,
+             std::vector<std::string> host_directories = {});
 
   // Returns NotFound if `directory` holds no pool.
   static absl::StatusOr<PoolLayout> Load(const std::filesystem::path& directory);
@@ -65,6 +66,8 @@ class PoolLayout {
 
   const std::filesystem::path& GetDirectory() const { return directory_; }
   std::filesystem::path GetSupervisorSocketPath() const { return directory_ / "supervisor.sock"; }
+  // See host_directories.h.
+  const std::vector<std::string>& GetHostDirectories() const { return host_directories_; }
 
   const std::vector<Node>& GetNodes() const { return nodes_; }  // Hosts first, then stores.
   std::vector<Node> GetHosts() const { return {nodes_.begin(), nodes_.end() - kStoreCount}; }
@@ -75,6 +78,7 @@ class PoolLayout {
 
  private:
   std::filesystem::path directory_;
+  std::vector<std::string> host_directories_;
   std::vector<Node> nodes_;
 };
 

@@ -14,6 +14,7 @@
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
 #include "local/for_each_node.h"
+#include "local/host_directories.h"
 #include "local/packet_steering.h"
 
 namespace flockfork {
@@ -86,6 +87,7 @@ absl::Status WriteNodeFiles(const PoolLayout& layout, const LocalPoolOptions& op
     FF_RETURN_IF_ERROR(WriteHostConfig(node_template, node.name, node.address, node.directory));
     FF_RETURN_IF_ERROR(authority.IssueCertificate(node.name, node.address, node.directory));
     std::filesystem::create_directory(node.GetDataDirectory());
+    ResetHostDirectories(layout, node);
     if (!node.is_store) return absl::OkStatus();
     FF_ASSIGN_OR_RETURN(const std::string program, FindProgram("flockfork-store"));
     return RunProgram({program, "init", "--config", node.directory / kConfigFileName}).status();
@@ -123,7 +125,9 @@ absl::Status StartLocalPool(const std::filesystem::path& directory,
   std::filesystem::create_directories(directory);
   FF_ASSIGN_OR_RETURN(const UniqueFd lock, LockDirectory(directory));
   CreatePoolAlias(directory);
-  const PoolLayout layout(directory, options.host_count);
+  FF_ASSIGN_OR_RETURN(auto host_directories,
+                      CreateMountPoints(options.host_directories, directory));
+  const PoolLayout layout(directory, options.host_count, std::move(host_directories));
   FF_RETURN_IF_ERROR(PrepareDirectory(layout));
 
   absl::Cleanup remove_pool = [&] {

@@ -18,8 +18,9 @@ struct LocalPoolOptions {
   int mtu = 9000;
   int receive_cpu_count = 8;  // See packet_steering.h. Applies to multicast pools with more hosts.
   uint64_t disk_mib = 0;      // If not 0, each host's data directory has this capacity.
-  std::vector<std::string> settings;  // As in HostConfigTemplate.
-  bool is_network_only = false;       // Starts neither etcd nor flockforkd.
+  std::vector<std::string> settings;          // As in HostConfigTemplate.
+  std::vector<std::string> host_directories;  // See host_directories.h.
+  bool is_network_only = false;               // Starts neither etcd nor flockforkd.
 };
 
 // Returns when every host is ready. After a failure nothing of the pool remains.

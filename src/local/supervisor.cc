@@ -18,6 +18,7 @@
 #include "base/subprocess.h"
 #include "certificates/host_config.h"
 #include "etcd_member/position_copy_path.h"
+#include "local/host_directories.h"
 #include "local/node_processes.h"
 #include "local/private_socket.h"
 #include "system/cgroup_delegation.h"
@@ -44,7 +45,8 @@ absl::Status RedirectStreams(const std::filesystem::path& output_path) {
 }
 
 // Runs in a new child of the supervisor. Returns only an error.
-absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namespace,
+absl::Status ExecuteDaemon(const PoolLayout& layout, const Node& node,
+                           const NetworkNamespace& node_namespace,
                            const std::optional<Cgroup>& pool_cgroup,
                            const char* notify_socket_path) {
   FF_RETURN_IF_ERROR(RedirectStreams(node.GetLogPath()));
@@ -52,6 +54,7 @@ absl::Status ExecuteDaemon(const Node& node, const NetworkNamespace& node_namesp
     FF_RETURN_IF_ERROR(EnterNewSubtree(pool_cgroup->GetChild(node.name), kDaemonCgroupName));
   }
   FF_RETURN_IF_ERROR(node_namespace.Enter());
+  FF_RETURN_IF_ERROR(EnterHostDirectories(layout, node));
   setsid();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   sigset_t no_signals;
@@ -180,7 +183,7 @@ class Supervisor {
     if (daemon_pids_.at(request.node_index) != 0) return;
     const pid_t pid = fork();
     if (pid == 0) {
-      std::cerr << ExecuteDaemon(layout_.GetNodes()[request.node_index],
+      std::cerr << ExecuteDaemon(layout_, layout_.GetNodes()[request.node_index],
                                  network_.node_namespaces[request.node_index], cgroup_,
                                  request.notify_socket_path)
                        .message()

@@ -21,6 +21,12 @@ inline int64_t ToNanoseconds(const timeval& time) {
   return ToNanoseconds(timespec{time.tv_sec, time.tv_usec % 1'000'000 * 1000});
 }
 
+inline timespec ReadClock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time;
+}
+
 inline timespec ToTimespec(uint64_t nanoseconds) {
   return {static_cast<time_t>(nanoseconds / kNanosecondsPerSecond),
           static_cast<int64_t>(nanoseconds % kNanosecondsPerSecond)};

@@ -42,6 +42,7 @@ MountEntry ParseMount(absl::string_view line) {
                    .mount_point = UnescapePath(GetWord(words, 4)),
                    .is_unbindable = GetWord(words, 6) == "unbindable",
                    .file_system_type = std::string(GetWord(file_system_words, 0)),
+                   .source = UnescapePath(GetWord(file_system_words, 1)),
                    .options = absl::StrSplit(GetWord(file_system_words, 2), ',')};
   for (size_t index = 6; index < words.size(); ++index) {
     for (const char* tag : {"shared:", "master:", "propagate_from:"}) {
@@ -59,13 +60,11 @@ MountEntry ParseMount(absl::string_view line) {
   return mount;
 }
 
-// Returns the entry for the longest prefix of `path`, or null.
-const MountEntry* FindLongestPrefix(const MountsByPath& mounts, absl::string_view path) {
-  for (std::string prefix(path);; prefix.resize(std::max<size_t>(prefix.rfind('/'), 1))) {
-    if (const auto entry = mounts.find(prefix); entry != mounts.end()) return &entry->second;
-    if (prefix.size() <= 1 || !prefix.starts_with('/')) return nullptr;
-  }
-}
+// The source of such a mount names its server and its export.
+constexpr absl::string_view kNetworkTypes[] = {
+    "beegfs",       "ceph",       "cifs", "fuse.glusterfs", "fuse.juicefs", "fuse.mfs",
+    "fuse.quobyte", "fuse.sshfs", "gpfs", "lustre",         "nfs",          "nfs4",
+    "panfs",        "pvfs2",      "smb3", "wekafs"};
 
 // Each clone has such a procfs of its own.
 bool IsUnrestrictedProcfs(const MountEntry& mount) {
@@ -133,6 +132,23 @@ std::optional<std::string> MountTable::FindPath(const MountEntry& mount) const {
     if (LeadsTo(path, mount)) return path;
   }
   return std::nullopt;
+}
+
+MountKeys MountTable::GetKeys(const std::string& path) const {
+  const MountEntry& mount = FindMount(path);
+  const std::string inner_path = RebasePath(path, mount.mount_point, mount.root);
+  MountKeys keys{absl::StrCat(GetBootId(), mount.device, " ", inner_path)};
+  // A loopback address leads to another server on each host.
+  const bool is_tunneled =
+      mount.source.starts_with("127.") || mount.source.starts_with("localhost:");
+  if (mount.file_system_type == "autofs") {
+    keys.network_key = kAutomountKey;
+  } else if (std::ranges::count(kNetworkTypes, mount.file_system_type) > 0 && !is_tunneled) {
+    keys.network_key =
+        absl::StrCat(absl::StripSuffix(mount.file_system_type, "4"), " ",
+                     absl::StripSuffix(mount.source, "/"), absl::StripSuffix(inner_path, "/"));
+  }
+  return keys;
 }
 
 bool MountTable::HasEqualMount(const MountEntry& mount) const {

@@ -20,8 +20,25 @@ struct MountEntry {
   std::vector<uint64_t> peer_group_ids;
   bool is_unbindable = false;
   std::string file_system_type;
+  std::string source;
   std::vector<std::string> options;  // Of the file system, without "rw" and "ro".
 };
+
+// Two hosts have the same files at a path if one of these is equal and not empty.
+struct MountKeys {
+  std::string machine_key;
+  std::string network_key;
+};
+inline constexpr char kAutomountKey[] = "autofs";  // The network key of an unmounted path.
+
+// Returns the value for the longest prefix of the absolute `path`, or null.
+template <typename Value>
+const Value* FindLongestPrefix(const std::map<std::string, Value>& values, absl::string_view path) {
+  for (std::string prefix(path);; prefix.resize(std::max<size_t>(prefix.rfind('/'), 1))) {
+    if (const auto entry = values.find(prefix); entry != values.end()) return &entry->second;
+    if (prefix.size() <= 1 || !prefix.starts_with('/')) return nullptr;
+  }
+}
 
 // The mounts of a namespace that no other mount covers.
 class MountTable {
@@ -40,6 +57,8 @@ class MountTable {
   bool LeadsTo(const std::string& path, const MountEntry& mount) const;
   // Returns such a path.
   std::optional<std::string> FindPath(const MountEntry& mount) const;
+
+  MountKeys GetKeys(const std::string& path) const;
 
   // Whether this table may hide or protect a path that the others show: it has a mount that neither
   // has, or lacks one that both have.

@@ -10,6 +10,7 @@
 #include <array>
 #include <memory>
 
+#include "base/random.h"
 #include "base/text_file.h"
 #include "process/file_identity.h"
 #include "process/kernel_time.h"
@@ -26,6 +27,16 @@ std::string RebasePath(absl::string_view path, absl::string_view old_directory,
   if (path == old_directory) return std::string(new_directory);
   return absl::StrCat(absl::StripSuffix(new_directory, "/"),
                       path.substr(absl::StripSuffix(old_directory, "/").size()));
+}
+
+bool IsSystemPath(absl::string_view path) {
+  return (IsWithin(path, "/dev") || IsWithin(path, "/proc") || IsWithin(path, "/run") ||
+          IsWithin(path, "/sys")) &&
+         !IsDataPathInSystemDirectory(path);
+}
+
+bool IsDataPathInSystemDirectory(absl::string_view path) {
+  return IsWithin(path, "/dev/shm") || IsWithin(path, "/run/media");
 }
 
 absl::StatusOr<UniqueFd> OpenWithoutLinks(int root_fd, const std::string& path, uint64_t flags) {
@@ -56,14 +67,19 @@ absl::StatusOr<std::vector<std::string>> ListDirectory(int directory_fd, size_t 
   return names;
 }
 
+const std::string& GetBootId() {
+  static const std::string kBootId = ReadTextFile("/proc/sys/kernel/random/boot_id")
+                                         .value_or(absl::StrCat(GenerateRandom<uint64_t>()));
+  return kBootId;
+}
+
 absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd, bool is_local) {
-  static const std::string kBootId = ReadTextFile("/proc/sys/kernel/random/boot_id").value_or("");
   FF_ASSIGN_OR_RETURN(const proto::FileIdentity file, GetFileIdentity(fd));
   proto::InodeIdentity identity;
   identity.set_file_system_id(file.file_system_id());
   identity.set_inode(file.inode());
   if (!is_local) return identity;
-  identity.set_boot_id(kBootId);
+  identity.set_boot_id(GetBootId());
   struct statx status {};
   if (statx(fd, "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0) {
     return MakeErrnoError("statx(fd=%d) failed", fd);
@@ -71,6 +87,14 @@ absl::StatusOr<proto::InodeIdentity> GetInodeIdentity(int fd, bool is_local) {
   const timespec birth_time{status.stx_btime.tv_sec, status.stx_btime.tv_nsec};
   identity.set_inode(file.inode() ^ ToNanoseconds(birth_time));
   return identity;
+}
+
+absl::Status MoveMount(int mount_fd, int directory_fd, const char* path) {
+  if (move_mount(mount_fd, "", directory_fd, path,
+                 MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) != 0) {
+    return MakeErrnoError("move_mount failed");
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<UniqueFd> CreateDetachedMount(int context_fd,

@@ -1,5 +1,3 @@
-pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3>=3.11)
-
 # The init program has no C library, and so no runtime for sanitizers or stack protection.
 add_executable(clone_init clone_init.cc)
 target_include_directories(clone_init PRIVATE ${PROJECT_SOURCE_DIR}/src)
@@ -16,7 +14,7 @@ set_source_files_properties(embedded_code.S PROPERTIES
 flockfork_list_sources(sources test_sources EXCLUDE clone_init.cc)
 flockfork_add_library(restore
   SOURCES ${sources} embedded_code.S
-  LIBRARIES ff_checkpoint ff_process PkgConfig::fuse3)
+  LIBRARIES ff_checkpoint ff_files ff_process PkgConfig::fuse3)
 add_dependencies(ff_restore clone_init)
 
 flockfork_add_test(restore SOURCES ${test_sources} LIBRARIES ff_restore)

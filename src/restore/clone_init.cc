@@ -22,6 +22,7 @@ extern "C" const char syscall_instruction[];
 namespace flockfork {
 namespace {
 
+using init_protocol::kExitPipeFd;
 using init_protocol::kFuseSocketFd;
 using init_protocol::kSocketFd;
 using init_protocol::Step;
@@ -50,7 +51,7 @@ void MountProcfs() {
 
 void CreateNamespaces() {
   InvokeSyscall(SYS_close, init_protocol::kReferenceRingFd);
-  InvokeSyscall(SYS_close_range, kFuseSocketFd + 1, ~0U, 0);
+  InvokeSyscall(SYS_close_range, kExitPipeFd + 1, ~0U, 0);
   InvokeSyscall(SYS_setsid);
   InvokeSyscall(SYS_chdir, "/");
   InvokeSyscall(SYS_prctl, PR_SET_NAME, "ff-init");
@@ -139,20 +140,20 @@ int32_t CreateGuestProcess() {
       RequireSuccess(Step::kGuestProcess, InvokeSyscall(SYS_clone3, &arguments, sizeof arguments));
   if (arguments.cgroup != 0) InvokeSyscall(SYS_close, arguments.cgroup);
   if (child_pid != 0) return static_cast<int32_t>(child_pid);
-  InvokeSyscall(SYS_close, kFuseSocketFd);
+  InvokeSyscall(SYS_close_range, kFuseSocketFd, kExitPipeFd, 0);
   if (request.has_user_namespace != 0) MountProcfs();
   SetLastPid(request.pid);
   SendReport(Step::kGuestProcess, reinterpret_cast<int64_t>(syscall_instruction));
   while (true) InvokeSyscall(SYS_pause);
 }
 
-// Reaps the namespace's orphans until the daemon closes either socket, which ends the namespace.
+// Reaps the namespace's orphans until the daemon exits or closes the socket, which ends the
+// namespace.
 void ReapChildren(int32_t guest_pid) {
   const auto signal_fd = static_cast<int>(RequireSuccess(
       Step::kGuestExit,
       InvokeSyscall(SYS_signalfd4, -1, &kChildSignal, sizeof kChildSignal, SFD_NONBLOCK)));
-  pollfd entries[3] = {
-      {kSocketFd, POLLRDHUP, 0}, {kFuseSocketFd, POLLRDHUP, 0}, {signal_fd, POLLIN, 0}};
+  pollfd entries[3] = {{kSocketFd, POLLRDHUP, 0}, {kExitPipeFd, 0, 0}, {signal_fd, POLLIN, 0}};
   while (entries[0].revents == 0 && entries[1].revents == 0) {
     static signalfd_siginfo signal;
     InvokeSyscall(SYS_read, signal_fd, &signal, sizeof signal);

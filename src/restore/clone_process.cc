@@ -1,5 +1,6 @@
 #include "restore/clone_process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -9,6 +10,8 @@
 
 #include "base/pidfd.h"
 #include "base/thread_start.h"
+#include "files/view/fuse_server.h"
+#include "memory/reference_ring.h"
 #include "process/platform.h"
 #include "process/process_socket.h"
 #include "restore/confinement/clone_namespace.h"
@@ -30,6 +33,8 @@ namespace flockfork {
 struct CloneProcess::State {
   absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, int cgroup_fd,
                                          TimePoint deadline);
+  void KillAndWaitForSignals() const;
+  absl::Status HoldFuseConnection(FuseServer& server, RingSlot slot) const;
   absl::Status MountServedFiles(const RestoreRequest& request);
   absl::Status RestoreDescriptors(const RestoreRequest& request,
                                   const proto::Descriptor& descriptor, Restorer& restorer,
@@ -41,6 +46,7 @@ struct CloneProcess::State {
 
   std::unique_ptr<CloneNamespace> clone_namespace;
   UniqueFd guest_pidfd;
+  UniqueFd reference_ring;                         // Only during RebuildGuest.
   std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
   std::vector<int> served_file_indexes;
   ReopenedFiles reopened_files;
@@ -60,17 +66,26 @@ absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descrip
   return Restorer::Install(leader, process.syscall_address, descriptor);
 }
 
+void CloneProcess::State::KillAndWaitForSignals() const {
+  clone_namespace->KillAndWaitForSignals();
+  KillProcess(guest_pidfd.Get());  // A killed init could do so only after a read has returned.
+}
+
+absl::Status CloneProcess::State::HoldFuseConnection(FuseServer& server, RingSlot slot) const {
+  FF_ASSIGN_OR_RETURN(const FuseReferences references, server.CreateReferences());
+  FF_RETURN_IF_ERROR(SetRingSlot(reference_ring.Get(), slot, references.connection.Get()));
+  return clone_namespace->HoldFuseDevice(references.device.Get());
+}
+
 absl::Status CloneProcess::State::MountServedFiles(const RestoreRequest& request) {
   if (served_files != nullptr) return absl::OkStatus();
   const auto kill_clone = [this, report = request.on_read_failure](const absl::Status& status) {
     if (report) report(AddContext(status, "reading a file of the parent's host failed"));
-    clone_namespace->KillAndWaitForSignals();
-    KillProcess(guest_pidfd.Get());  // A killed init could do so only after the read has returned.
+    KillAndWaitForSignals();
   };
-  FF_ASSIGN_OR_RETURN(served_files,
-                      ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone,
-                                              clone_namespace->GetFuseSocket()));
-  return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(
+      served_files, ServedFileSystem::Mount(request.descriptor, request.served_files, kill_clone));
+  return HoldFuseConnection(served_files->GetServer(), kServedFilesSlot);
 }
 
 absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& request,
@@ -99,13 +114,24 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));
   ConfinementRestorer confinement(descriptor, restorer, fd_table);
-  FF_RETURN_IF_ERROR(confinement.PrepareNamespaces(pid, request.socket_path));
+  FF_RETURN_IF_ERROR(confinement.PrepareNamespaces(pid, request.view, request.socket_path));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds userfaultfds,
                       RestoreMemory(descriptor, request.image_mapping, restorer, fd_table));
+  reference_ring.Reset(fcntl(userfaultfds.reference_ring.Get(), F_DUPFD_CLOEXEC, 0));
+  const absl::Cleanup close_ring = [this] { reference_ring.Reset(); };
   FF_RETURN_IF_ERROR(
       request.attach_pager(std::move(userfaultfds), pid, clone_namespace->GetInitPidfd()));
+  if (FuseServer* const server = request.view->server) {
+    FF_RETURN_IF_ERROR(HoldFuseConnection(*server, kFileViewSlot));
+  }
 
   FF_RETURN_IF_ERROR(confinement.EnterConfinement(request.deadline));
+  // The image has an open file's bytes of the fork instant even where the view no longer has them.
+  for (proto::OpenFile& file : *descriptor.mutable_open_files()) {
+    if (file.has_regular_file() && request.view->IsPrivatePath(file.regular_file().path())) {
+      file.mutable_regular_file()->set_is_always_served(true);
+    }
+  }
   CreateThreads(descriptor, restorer);
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreDescriptors(request, descriptor, restorer, fd_table));
@@ -113,7 +139,8 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   const auto get_missing_directory = [&] {
     return MountServedFiles(request).ok() ? served_files->GetMissingDirectory() : -1;
   };
-  FF_RETURN_IF_ERROR(RestoreProcessState(descriptor, restorer, fd_table, get_missing_directory));
+  FF_RETURN_IF_ERROR(
+      RestoreProcessState(descriptor, restorer, fd_table, *request.view, get_missing_directory));
   fd_table.CloseSocket();
   FF_RETURN_IF_ERROR(RestoreThreadState(descriptor, restorer));
   FinishProcessState(descriptor, restorer);
@@ -210,6 +237,8 @@ bool CloneProcess::HasExited() const { return HasProcessExited(state_->guest_pid
 const CloneNamespace& CloneProcess::GetNamespace() const { return *state_->clone_namespace; }
 
 void CloneProcess::Kill() { state_->clone_namespace->Kill(); }
+
+void CloneProcess::KillAndWaitForSignals() { state_->KillAndWaitForSignals(); }
 
 int CloneProcess::WaitForExit() { return state_->clone_namespace->WaitForGuest().wait_status; }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "files/view/process_view.h"
 #include "memory/clone_userfaultfds.h"
 #include "memory/image_mapping.h"
 #include "memory/page_source.h"
@@ -40,6 +41,8 @@ struct RestoreRequest {
   int stdin_fd = -1;
   // The directory of the cgroup in which the guest starts, by default the caller's. Not owned.
   int cgroup_fd = -1;
+  // By default, the process has the mounts of its host.
+  std::shared_ptr<ProcessView> view = std::make_shared<ProcessView>("");
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
@@ -73,6 +76,9 @@ class CloneProcess {
 
   // Ends every process of the namespace without waiting. Callable at any time.
   void Kill();
+
+  // The same, but no process runs an instruction of its program afterwards.
+  void KillAndWaitForSignals();
 
   // Returns the wait(2) status of the guest once it has exited.
   int WaitForExit();

@@ -234,8 +234,8 @@ absl::Status ValidateConfinement(const proto::Descriptor& descriptor) {
   constexpr uint32_t kNamespaceFlags = CLONE_NEWNET | CLONE_NEWIPC | CLONE_NEWUTS | CLONE_NEWCGROUP;
   const proto::Confinement& confinement = descriptor.confinement();
   FF_REQUIRE((confinement.namespace_flags() & ~kNamespaceFlags) == 0);
-  const auto& mounts = confinement.mounts();
-  FF_REQUIRE(mounts.size() <= kMaxMountCount);
+  const auto& mounts = descriptor.mounts();
+  FF_REQUIRE(!confinement.has_own_mounts() || (!mounts.empty() && mounts.size() <= kMaxMountCount));
   FF_REQUIRE(mounts.empty() || (mounts[0].mount_point() == "/" && !mounts[0].is_optional()));
   for (const proto::Mount& mount : mounts) FF_RETURN_IF_ERROR(ValidateMount(mount));
   for (const std::string& filter : confinement.seccomp_filters()) {

@@ -17,9 +17,10 @@ inline constexpr int kSocketFd = 0;
 // CloneUserfaultfds::reference_ring, in init and in the new process. Init keeps it open, because
 // before Linux 6.10 a guest can remove its mapping.
 inline constexpr int kReferenceRingFd = 1;
-// Only in init, which never reads it. Its receive queue holds the /dev/fuse of ServedFileSystem, so
-// no read fails before init has killed the namespace. Init does that when the other end closes.
+// Only in init, which never reads it. Its receive queue holds each FuseReferences::device.
 inline constexpr int kFuseSocketFd = 2;
+// Only in init: the daemon's GetProcessExitPipe.
+inline constexpr int kExitPipeFd = 3;
 
 enum class Step : int64_t {
   kPrivateMounts,

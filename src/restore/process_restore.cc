@@ -16,6 +16,7 @@
 #include "process/kernel_time.h"
 #include "process/mounts.h"
 #include "process/xsave_area.h"
+#include "protocol/view_inode.h"
 #include "restore/credential_restore.h"
 #include "restore/file_restore.h"
 #include "restore/thread_restore.h"
@@ -44,7 +45,8 @@ absl::StatusOr<UniqueFd> CreateDeletedDirectory() {
 // daemon opens it for the clone, if it is the very directory that the parent has. Returns false if
 // this host has another one, or if the parent cannot use it either.
 absl::StatusOr<bool> EnterUnreachableDirectory(const proto::Descriptor& descriptor,
-                                               Restorer& restorer, FdTable& fd_table) {
+                                               Restorer& restorer, FdTable& fd_table,
+                                               const ProcessView& view) {
   FF_ASSIGN_OR_RETURN(const UniqueFd root,
                       OpenProcFile(restorer.GetThreads()[0].GetTid(), "root", O_PATH));
   const absl::StatusOr<UniqueFd> directory =
@@ -56,15 +58,18 @@ absl::StatusOr<bool> EnterUnreachableDirectory(const proto::Descriptor& descript
   }
   if (!directory.ok()) return false;
   const DirectoryIdentity identity = ReadDirectoryIdentity(directory->Get(), "");
-  if (identity != DirectoryIdentity{descriptor.working_directory_inode(),
-                                    descriptor.working_directory_birth_time_ns()}) {
+  const bool is_private = view.IsPrivatePath(descriptor.working_directory());
+  if (is_private ? GetComparableInode(identity.inode) !=
+                       GetComparableInode(descriptor.working_directory_inode())
+                 : identity != DirectoryIdentity{descriptor.working_directory_inode(),
+                                                 descriptor.working_directory_birth_time_ns()}) {
     return false;
   }
   FF_ASSIGN_OR_RETURN(const int number, fd_table.SendFile(directory->Get()));
   restorer.GetProgram().AddOptionalCall(SYS_fchdir, number);
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
   fd_table.CloseNumber(number);
-  if (result != 0 || identity.birth_time_ns != 0) return result == 0;
+  if (result != 0 || is_private || identity.birth_time_ns != 0) return result == 0;
   return absl::PermissionDeniedError(
       absl::StrFormat("the user cannot search a directory above the working directory %s, whose "
                       "file system has no birth times to identify it",
@@ -72,15 +77,19 @@ absl::StatusOr<bool> EnterUnreachableDirectory(const proto::Descriptor& descript
 }
 
 absl::Status RestoreWorkingDirectory(const proto::Descriptor& descriptor, Restorer& restorer,
-                                     FdTable& fd_table,
+                                     FdTable& fd_table, const ProcessView& view,
                                      absl::FunctionRef<int()> get_missing_directory) {
   restorer.GetProgram().AddOptionalCall(SYS_chdir,
                                         restorer.PushString(descriptor.working_directory()));
   FF_ASSIGN_OR_RETURN(const int64_t result, restorer.Run());
   if (result == 0) return absl::OkStatus();
+  if (result == -EIO || result == -ESTALE) {
+    return absl::ErrnoToStatus(static_cast<int>(-result),
+                               "cannot enter " + descriptor.working_directory());
+  }
   if (result == -EACCES) {
     FF_ASSIGN_OR_RETURN(const bool has_entered,
-                        EnterUnreachableDirectory(descriptor, restorer, fd_table));
+                        EnterUnreachableDirectory(descriptor, restorer, fd_table, view));
     if (has_entered) return absl::OkStatus();
   }
   if (const int fd = get_missing_directory(); fd >= 0) {
@@ -107,11 +116,26 @@ prctl_mm_map DescribeBoundaries(const proto::AddressSpace& space, Restorer& rest
           .exe_fd = UINT32_MAX};
 }
 
+// Returns an invalid descriptor if the path does not lead to the parent's program any more.
+absl::StatusOr<UniqueFd> OpenExecutable(const proto::Descriptor& descriptor, FdTable& fd_table,
+                                        const ProcessView& view) {
+  const std::string& path = descriptor.executable_path();
+  const proto::FileIdentity& expected = descriptor.executable_identity();
+  if (!view.IsPrivatePath(path)) return OpenSameFile(path, expected, fd_table);
+  absl::StatusOr<UniqueFd> file = fd_table.OpenFile(path, O_RDONLY);
+  if (absl::IsNotFound(file.status())) return UniqueFd();
+  FF_RETURN_IF_ERROR(file.status());
+  // An overlay has identifiers of its own. The identity of a container's program can be unknown.
+  struct stat status {};
+  const bool is_same =
+      fstat(file->Get(), &status) == 0 &&
+      (expected.ByteSizeLong() == 0 || ToNanoseconds(status.st_ctim) == expected.change_time_ns());
+  return is_same ? *std::move(file) : UniqueFd();
+}
+
 absl::Status RestoreAddressSpace(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table) {
-  FF_ASSIGN_OR_RETURN(
-      const UniqueFd executable,
-      OpenSameFile(descriptor.executable_path(), descriptor.executable_identity(), fd_table));
+                                 FdTable& fd_table, const ProcessView& view) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd executable, OpenExecutable(descriptor, fd_table, view));
   SyscallProgram& program = restorer.GetProgram();
   RaiseCapabilities(descriptor.threads(0).credentials(), restorer, program);
   prctl_mm_map boundaries = DescribeBoundaries(descriptor.address_space(), restorer);
@@ -214,11 +238,11 @@ void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& p
 }
 
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table,
+                                 FdTable& fd_table, const ProcessView& view,
                                  absl::FunctionRef<int()> get_missing_directory) {
   FF_RETURN_IF_ERROR(
-      RestoreWorkingDirectory(descriptor, restorer, fd_table, get_missing_directory));
-  FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table));
+      RestoreWorkingDirectory(descriptor, restorer, fd_table, view, get_missing_directory));
+  FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table, view));
   RestoreSignalActions(descriptor, restorer);
   RestoreResourceLimits(descriptor, restorer);
   SyscallProgram& program = restorer.GetProgram();

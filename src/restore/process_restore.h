@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "files/view/process_view.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {
@@ -15,7 +16,8 @@ void EnableKernelFeatures(const proto::Descriptor& descriptor, SyscallProgram& p
 // and limits. The leader has assumed its identity, and has not dropped its privileges yet.
 // `get_missing_directory` returns ServedFileSystem::GetMissingDirectory, or -1 without FUSE.
 absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table, absl::FunctionRef<int()> get_missing_directory);
+                                 FdTable& fd_table, const ProcessView& view,
+                                 absl::FunctionRef<int()> get_missing_directory);
 
 // Adds the calls that must follow the last change of credentials, and those that start timers.
 void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer);

@@ -1,21 +1,14 @@
 #include "restore/served_file_system.h"
 
-#define FUSE_USE_VERSION 35
-#include <absl/synchronization/mutex.h>
 #include <fcntl.h>
-#include <fuse_lowlevel.h>
-#include <poll.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <future>
 #include <map>
-#include <thread>
 
-#include "base/condition_variable.h"
+#include "files/view/fetch_pool.h"
+#include "files/view/fuse_server.h"
 #include "process/kernel_time.h"
-#include "process/mounts.h"
-#include "process/process_socket.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -26,60 +19,8 @@ constexpr char kMissingDirectoryName[] = "flockfork";
 constexpr fuse_ino_t kFirstInode = FUSE_ROOT_ID + 2;
 constexpr double kCacheSeconds = 1e9;  // The files never change.
 
-// Runs functions on the thread that it starts, which shares its creator's descriptor table.
-class Executor {
- public:
-  absl::Status RunTask(std::function<absl::Status()> function) {
-    std::packaged_task<absl::Status()> task(std::move(function));
-    std::future<absl::Status> result = task.get_future();
-    {
-      const absl::MutexLock lock(&mutex_);
-      task_ = std::move(task);
-    }
-    task_added_.NotifyOne();
-    return result.get();
-  }
-
- private:
-  void ServeTasks(const std::stop_token& stop_token) {
-    const absl::MutexLock lock(&mutex_);
-    while (task_added_.WaitUntil(
-        mutex_, TimePoint::max(), stop_token,
-        [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return task_.valid(); })) {
-      std::exchange(task_, {})();
-    }
-  }
-
-  absl::Mutex mutex_;
-  ConditionVariable task_added_;
-  std::packaged_task<absl::Status()> task_ ABSL_GUARDED_BY(mutex_);
-  std::jthread thread_{[this](const std::stop_token& stop_token) { ServeTasks(stop_token); }};
-};
-
-// Gives the calling thread a descriptor table of its own with only `kept_fds` and standard streams.
-bool IsolateDescriptors(std::array<int, 3> kept_fds) {
-  std::ranges::sort(kept_fds);
-  if (close_range(kept_fds.back() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
-  for (int first_fd = STDERR_FILENO + 1; const int kept_fd : kept_fds) {
-    if (first_fd < kept_fd) close_range(first_fd, kept_fd - 1, 0);
-    first_fd = kept_fd + 1;
-  }
-  return true;
-}
-
-absl::StatusOr<UniqueFd> CreateMount(int device_fd) {
-  return CreateDetachedMount(
-      "fuse",
-      {absl::StrCat("fd=", device_fd), "rootmode=40000", "user_id=0", "group_id=0", "allow_other"},
-      MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV);
-}
-
 }  // namespace
 
-// A process that waits for a FUSE reply cannot be killed until /dev/fuse is closed, and it may be a
-// thread of the daemon, which then keeps the daemon's descriptor table open. So the thread that
-// serves requests keeps /dev/fuse in a table of its own, and leaves reading pages to the executor.
-// That table also has the socket whose closing makes init release its reference to /dev/fuse.
 class ServedFileSystem::Server {
  public:
   Server(const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
@@ -93,71 +34,33 @@ class ServedFileSystem::Server {
     }
   }
 
-  ~Server() {
-    eventfd_write(stop_event_.Get(), 1);
-    if (thread_.joinable()) thread_.join();
-  }
+  ~Server() { fetch_pool_.StopThreads(); }
 
-  // The caller closes its `device_fd` and `init_socket_fd` afterwards.
-  absl::Status Start(int device_fd, int init_socket_fd) {
-    std::promise<bool> is_started;
-    std::future<bool> result = is_started.get_future();
-    thread_ = std::thread(
-        [this, device_fd, init_socket_fd, is_started = std::move(is_started)]() mutable {
-          fuse_session* session = CreateSession(device_fd, init_socket_fd);
-          session_ = session;
-          is_started.set_value(session != nullptr);
-          if (session != nullptr) ServeRequests(session);
-        });
-    return result.get() ? absl::OkStatus() : absl::InternalError("starting a FUSE session failed");
-  }
-
-  // The caller must still have the `device_fd` of Start open.
-  bool DeleteMissingDirectory() const {
-    return fuse_lowlevel_notify_delete(session_, FUSE_ROOT_ID, kMissingDirectoryInode,
-                                       kMissingDirectoryName,
-                                       sizeof kMissingDirectoryName - 1) == 0;
-  }
-
- private:
-  static Server& GetServer(fuse_req_t request) {
-    return *static_cast<Server*>(fuse_req_userdata(request));
-  }
-
-  fuse_session* CreateSession(int device_fd, int init_socket_fd) {
+  absl::Status Start() {
     static constexpr fuse_lowlevel_ops kOperations = {.lookup = HandleLookup,
                                                       .getattr = HandleGetattr,
                                                       .open = HandleOpen,
                                                       .read = HandleRead,
                                                       .opendir = HandleOpendir};
-    if (!stop_event_.IsValid() ||
-        !IsolateDescriptors({device_fd, init_socket_fd, stop_event_.Get()})) {
-      return nullptr;
-    }
-    char program_name[] = "flockforkd";
-    char* argument_list[] = {program_name};
-    fuse_args arguments = FUSE_ARGS_INIT(1, argument_list);
-    fuse_session* session = fuse_session_new(&arguments, &kOperations, sizeof kOperations, this);
-    fuse_opt_free_args(&arguments);
-    if (session == nullptr) return nullptr;
-    if (fuse_session_mount(session, absl::StrCat("/dev/fd/", device_fd).c_str()) == 0) {
-      return session;
-    }
-    fuse_session_destroy(session);
-    return nullptr;
+    FF_ASSIGN_OR_RETURN(fuse_server_, FuseServer::Start(kOperations, this));
+    return absl::OkStatus();
   }
 
-  void ServeRequests(fuse_session* session) {
-    fuse_buf buffer{};
-    pollfd entries[] = {{fuse_session_fd(session), POLLIN}, {stop_event_.Get(), POLLIN}};
-    while (fuse_session_exited(session) == 0 && TEMP_FAILURE_RETRY(poll(entries, 2, -1)) > 0 &&
-           entries[1].revents == 0) {
-      if (fuse_session_receive_buf(session, &buffer) > 0)
-        fuse_session_process_buf(session, &buffer);
-    }
-    std::free(buffer.mem);
-    fuse_session_unmount(session);
-    fuse_session_destroy(session);
+  FuseServer& GetFuseServer() const { return *fuse_server_; }
+
+  bool DeleteMissingDirectory() const {
+    const auto result = std::make_shared<std::promise<int>>();
+    fuse_server_->PostReply([this, result] {
+      result->set_value(fuse_lowlevel_notify_delete(fuse_server_->GetSession(), FUSE_ROOT_ID,
+                                                    kMissingDirectoryInode, kMissingDirectoryName,
+                                                    sizeof kMissingDirectoryName - 1));
+    });
+    return result->get_future().get() == 0;
+  }
+
+ private:
+  static Server& GetServer(fuse_req_t request) {
+    return *static_cast<Server*>(fuse_req_userdata(request));
   }
 
   struct stat GetAttributes(fuse_ino_t inode) const {
@@ -210,36 +113,36 @@ class ServedFileSystem::Server {
   static void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                          fuse_file_info* /*file*/) {
     Server& server = GetServer(request);
-    // The clone is dead by then, and each further request would wait for the source timeout.
-    if (server.has_read_failed_) return static_cast<void>(fuse_reply_err(request, EIO));
     const proto::FileContents& contents = server.files_.at(inode).contents();
     const uint64_t start = std::min<uint64_t>(offset, contents.size_bytes());
     const uint64_t end = std::min(start + size, contents.size_bytes());
-    std::vector<std::byte> pages(RoundUp(end, kPageSize) - RoundDown(start, kPageSize));
-    const absl::Status status = server.executor_.RunTask([&] {
-      absl::Status result =
-          server.pages_->ReadPages(contents.first_page() + start / kPageSize, pages);
-      if (!result.ok()) server.on_read_failure_(result);
-      return result;
+    server.fetch_pool_.SubmitFetch([=, &server, &contents] {
+      std::vector<std::byte> pages(RoundUp(end, kPageSize) - RoundDown(start, kPageSize));
+      const bool is_read = server.ReadPages(contents.first_page() + start / kPageSize, pages);
+      server.fuse_server_->PostReply([=, pages = std::move(pages)] {
+        if (!is_read) return fuse_reply_err(request, EIO);
+        return fuse_reply_buf(
+            request, reinterpret_cast<const char*>(pages.data()) + start % kPageSize, end - start);
+      });
     });
-    if (status.ok()) {
-      fuse_reply_buf(request, reinterpret_cast<char*>(pages.data()) + start % kPageSize,
-                     end - start);
-    } else {
-      server.has_read_failed_ = true;
-      fuse_reply_err(request, EIO);
-    }
+  }
+
+  bool ReadPages(PageIndex first_page, std::span<std::byte> destination) {
+    // The clone is dead by then, and each further request would wait for the source timeout.
+    if (has_read_failed_) return false;
+    const absl::Status status = pages_->ReadPages(first_page, destination);
+    has_read_failed_ = !status.ok();
+    if (has_read_failed_) on_read_failure_(status);
+    return status.ok();
   }
 
   uid_t uid_;
   std::map<fuse_ino_t, proto::OpenFile::RegularFile> files_;
   std::shared_ptr<PageSource> pages_;
   std::function<void(const absl::Status&)> on_read_failure_;
-  fuse_session* session_ = nullptr;
-  bool has_read_failed_ = false;  // Used only by thread_.
-  Executor executor_;
-  UniqueFd stop_event_{eventfd(0, EFD_CLOEXEC)};
-  std::thread thread_;
+  bool has_read_failed_ = false;  // Used only by the pool's thread.
+  FetchPool fetch_pool_{/*max_thread_count=*/1};
+  std::unique_ptr<FuseServer> fuse_server_;
 };
 
 ServedFileSystem::ServedFileSystem() = default;
@@ -247,25 +150,22 @@ ServedFileSystem::~ServedFileSystem() = default;
 
 absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
     const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
-    std::function<void(const absl::Status&)> on_read_failure, UniqueFd& init_socket) {
-  const UniqueFd device(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  if (!device.IsValid()) return MakeErrnoError("opening /dev/fuse failed; run modprobe fuse");
+    std::function<void(const absl::Status&)> on_read_failure) {
   std::unique_ptr<ServedFileSystem> file_system(new ServedFileSystem);
-  FF_ASSIGN_OR_RETURN(file_system->mount_, CreateMount(device.Get()));
   file_system->server_ =
       std::make_unique<Server>(descriptor, std::move(pages), std::move(on_read_failure));
-  FF_RETURN_IF_ERROR(file_system->server_->Start(device.Get(), init_socket.Get()));
+  FF_RETURN_IF_ERROR(file_system->server_->Start());
+  FF_ASSIGN_OR_RETURN(file_system->mount_, file_system->GetServer().CreateMount());
   file_system->missing_directory_.Reset(
       openat(file_system->mount_.Get(), kMissingDirectoryName, O_PATH | O_CLOEXEC));
   if (!file_system->missing_directory_.IsValid() ||
       !file_system->server_->DeleteMissingDirectory()) {
     return absl::InternalError("creating a deleted directory on FUSE failed");
   }
-  const char byte = 0;
-  FF_RETURN_IF_ERROR(SendToProcess(init_socket.Get(), &byte, sizeof byte, device.Get()));
-  init_socket.Reset();
   return file_system;
 }
+
+FuseServer& ServedFileSystem::GetServer() const { return server_->GetFuseServer(); }
 
 absl::StatusOr<UniqueFd> ServedFileSystem::OpenFile(int file_index) const {
   UniqueFd file(openat(mount_.Get(), absl::StrCat(file_index).c_str(), O_RDONLY | O_CLOEXEC));

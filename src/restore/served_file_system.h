@@ -10,20 +10,21 @@
 
 namespace flockfork {
 
-// A FUSE file system, mounted nowhere, through which one clone reads the regular files that its
-// host lacks. They keep their size, and can be read at any offset and mapped.
+class FuseServer;
+
+// A FUSE file system, mounted nowhere, through which one clone reads its inherited open files
+// from the image. They keep their size, and can be read at any offset and mapped.
 class ServedFileSystem {
  public:
   // `on_read_failure` runs, on another thread, before the clone could see the error. All later
   // reads of uncached pages fail too.
-  // On success, /dev/fuse is in flight on `init_socket`, which has moved to the server's thread and
-  // closes when that thread ends. From then on, reads block until the socket's peer closes.
   static absl::StatusOr<std::unique_ptr<ServedFileSystem>> Mount(
       const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
-      std::function<void(const absl::Status&)> on_read_failure, UniqueFd& init_socket);
+      std::function<void(const absl::Status&)> on_read_failure);
   // Waits for a read in progress.
   ~ServedFileSystem();
 
+  FuseServer& GetServer() const;
   // Opens descriptor.open_files(file_index), which is a regular file.
   absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
   // Returns a deleted directory that, unlike any other, cannot be listed as empty.

@@ -11,6 +11,7 @@
 #include "base/fd_wait.h"
 #include "base/pidfd.h"
 #include "base/test_support.h"
+#include "files/view/fuse_server.h"
 #include "process/process_socket.h"
 #include "restore/confinement/clone_namespace.h"
 #include "restore/test_descriptor.h"
@@ -34,9 +35,8 @@ TEST(ServedFileSystemTest, WaitsOnlyOnceForALostSource) {
   descriptor.add_open_files()->mutable_regular_file()->mutable_contents()->set_size_bytes(
       bytes.size());
   const auto source = std::make_shared<LostPageSource>();
-  SocketPair sockets = GetValue(CreateProcessSocketPair());
-  const auto file_system = GetValue(ServedFileSystem::Mount(
-      descriptor, source, [](const absl::Status&) {}, sockets.local));
+  const auto file_system =
+      GetValue(ServedFileSystem::Mount(descriptor, source, [](const absl::Status&) {}));
   const UniqueFd file = GetValue(file_system->OpenFile(0));
   EXPECT_EQ(read(file.Get(), bytes.data(), bytes.size()), -1);
   EXPECT_EQ(source->read_count, 1);
@@ -67,8 +67,11 @@ class BlockedPageSource : public PageSource {
     const pid_t init_pid = clone_namespace->GetInitPid();
     FF_CHECK(SendToProcess(socket_fd, &init_pid, sizeof init_pid).ok());
   });
-  const auto file_system = GetValue(ServedFileSystem::Mount(
-      descriptor, source, [](const absl::Status&) {}, clone_namespace->GetFuseSocket()));
+  const auto file_system =
+      GetValue(ServedFileSystem::Mount(descriptor, source, [](const absl::Status&) {}));
+  FF_CHECK(clone_namespace
+               ->HoldFuseDevice(GetValue(file_system->GetServer().CreateReferences()).device.Get())
+               .ok());
   const UniqueFd file = GetValue(file_system->OpenFile(0));
   // SIGKILL ends the wait for the page cache, but not that of a direct read.
   FF_CHECK(fcntl(file.Get(), F_SETFL, O_DIRECT) == 0);

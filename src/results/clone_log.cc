@@ -82,12 +82,13 @@ void CloneLog::FinishAllLogs() {
   for (CloneLog* log : open_logs.logs) log->FinishLog();
 }
 
-void CloneLog::FinishLog() {
+void CloneLog::FinishLog(std::string_view last_line) {
   const absl::MutexLock lock(&thread_mutex_);
   if (!thread_.joinable()) return;
   eventfd_write(finish_event_.Get(), 1);
   thread_.join();
   CopyPendingOutput();
+  AppendOutput(last_line);
   WriteTail();
   if (output_bytes_ > 0) {
     if (fsync(file_.GetFd()) != 0) write_status_.Update(MakeErrnoError("fsync failed"));
@@ -148,7 +149,10 @@ void CloneLog::CopyPendingOutput() {
   ioctl(pipe_reader_.Get(), FIONREAD, &pending_bytes);
   std::string output(pending_bytes, '\0');
   output.resize(std::max<ssize_t>(read(pipe_reader_.Get(), output.data(), output.size()), 0));
+  AppendOutput(output);
+}
 
+void CloneLog::AppendOutput(std::string_view output) {
   output_bytes_ += output.size();
   std::string_view remainder = output;
   const std::string_view head = remainder.substr(0, head_limit_bytes_ - head_bytes_);
@@ -171,9 +175,8 @@ std::string GetLogFileName(uint32_t clone_id, uint32_t attempt) {
   return absl::StrCat("log-", clone_id, "-", attempt);
 }
 
-absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,
-                                 uint32_t clone_id, uint32_t attempt) {
-  return directory.OpenFile(fork_id, GetLogFileName(clone_id, attempt));
+std::string GetArchiveFileName(uint32_t clone_id, uint32_t attempt) {
+  return absl::StrCat("files-", clone_id, "-", attempt);
 }
 
 }  // namespace flockfork

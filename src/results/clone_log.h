@@ -27,8 +27,8 @@ class CloneLog {
   int GetFd() const { return pipe_writer_.Get(); }
   // Publishes the file as the log of this attempt and starts copying. Call at most once.
   absl::Status AssignAttempt(uint32_t clone_id, uint32_t attempt);
-  // Makes the file durable with the output so far. Later output is not copied.
-  void FinishLog();
+  // Makes the file durable with the output so far and `last_line`. Later output is not copied.
+  void FinishLog(std::string_view last_line = {});
   // For the daemon's shutdown, which runs no destructors.
   static void FinishAllLogs();
 
@@ -37,6 +37,7 @@ class CloneLog {
            uint64_t limit_bytes);
   void CopyUntilFinished();
   void CopyPendingOutput();
+  void AppendOutput(std::string_view output);
   void WriteTail();
   absl::Status WriteAfterHead(std::string_view text) const;
 
@@ -56,10 +57,8 @@ class CloneLog {
   std::thread thread_ ABSL_GUARDED_BY(thread_mutex_);
 };
 
-// Returns NotFound if this host has no log of the attempt. Logs are not replicated.
-absl::StatusOr<UniqueFd> OpenLog(const DataDirectory& directory, const std::string& fork_id,
-                                 uint32_t clone_id, uint32_t attempt);
-
+// Logs are not replicated. Nor are the archives of ArchiveWrittenFiles.
 std::string GetLogFileName(uint32_t clone_id, uint32_t attempt);
+std::string GetArchiveFileName(uint32_t clone_id, uint32_t attempt);
 
 }  // namespace flockfork

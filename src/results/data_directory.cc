@@ -212,6 +212,8 @@ absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
                       path_.string(), free_bytes >> 20, min_free_bytes_ >> 20));
 }
 
+fs::path DataDirectory::GetTemporaryDirectory() const { return path_ / kTemporaryName; }
+
 uint64_t DataDirectory::GetAvailableBytes() const {
   const uint64_t needed_bytes = pending_write_bytes_ + kMetadataBytes + min_free_bytes_;
   std::error_code error;

@@ -65,6 +65,8 @@ class DataDirectory {
   // threads' checks count those bytes meanwhile.
   absl::Status WriteWithinLimit(uint64_t size_bytes, absl::FunctionRef<absl::Status()> write) const;
 
+  // What is stored there is deleted at the daemon's next start.
+  std::filesystem::path GetTemporaryDirectory() const;
   // The file is open for reading and writing.
   absl::StatusOr<TemporaryFile> CreateFile() const;
   // Renames `file` to `file_name`. It atomically replaces an existing file, and keeps its

@@ -265,8 +265,9 @@ TEST_F(ReplicaFileTest, LogExistsOnlyOnceItIsAssigned) {
   EXPECT_TRUE(fs::is_empty(path_ / "temporary"));
   EXPECT_TRUE(directory_->ListForks().empty());
   ASSERT_OK(GetValue(CloneLog::Create(*directory_, "f", /*limit_bytes=*/100))->AssignAttempt(3, 2));
-  EXPECT_OK(OpenLog(*directory_, "f", 3, 2).status());
-  EXPECT_EQ(OpenLog(*directory_, "f", 3, 1).status().code(), absl::StatusCode::kNotFound);
+  EXPECT_OK(directory_->OpenFile("f", GetLogFileName(3, 2)).status());
+  EXPECT_EQ(directory_->OpenFile("f", GetLogFileName(3, 1)).status().code(),
+            absl::StatusCode::kNotFound);
   EXPECT_EQ(directory_->DeleteFile("..", "lock").code(), absl::StatusCode::kNotFound);
 }
 

@@ -98,8 +98,10 @@ absl::Status SendLog(const DataDirectory& directory,
                      Stream<proto::ReadLogRequest, proto::Chunk>& stream) {
   proto::ReadLogRequest request;
   FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
-  FF_ASSIGN_OR_RETURN(const UniqueFd log, OpenLog(directory, request.key().fork_id(),
-                                                  request.key().clone_id(), request.attempt()));
+  const auto get_name = request.selects_files() ? GetArchiveFileName : GetLogFileName;
+  FF_ASSIGN_OR_RETURN(const UniqueFd log,
+                      directory.OpenFile(request.key().fork_id(),
+                                         get_name(request.key().clone_id(), request.attempt())));
   const ChunkConsumer send = CreateChunkSender(stream);
   ChunkEncoder encoder;
   ChunkBuffer buffer;

@@ -1,6 +1,5 @@
 """Clones, restarts and nested clones reach what their confined parent reaches, and no more."""
 
-import os
 import socket
 import subprocess
 import sys
@@ -107,8 +106,7 @@ def test_mount_below_an_inaccessible_directory_of_the_container_stays_inaccessib
     probe = "read:../data/a/file"
     command = [*site.format_mount_namespace(script), site.probe_path, probe]
     report = parse_report(site.run_command("run", "--", *command, is_root=True).stdout)
-    assert report.pop("parent") == {probe: "EACCES"}
-    assert list(report.values()) == [{probe: "ENOENT"}] * 3
+    assert list(report.values()) == [{probe: "EACCES"}] * 4
 
 
 def test_working_directory_below_a_private_one_stays_usable(site):
@@ -259,7 +257,7 @@ def test_replaced_source_of_a_mount_is_not_followed(site, tmp_path, link_target)
     directory = create_user_directory(site, tmp_path.name)
     prefix = site.format_bubblewrap("--bind", directory / "old", "/mnt")
     command = [*prefix, sys.executable, "-c", RENAMING_SCRIPT, link_target]
-    assert site.run_command("run", "--", *command, cwd=directory).stdout == "EACCES False\n"
+    assert site.run_command("run", "--", *command, cwd=directory).stdout == "['hidden'] False\n"
 
 
 RESTARTING_SCRIPT = """
@@ -273,7 +271,8 @@ elif cluster.attempt == 1:
         time.sleep(0.02)
     os.kill(os.getpid(), 9)
 else:
-    cluster.commit_result(str(os.access(sys.argv[1], int(sys.argv[2]))).encode())
+    os.system("touch old/written")
+    cluster.commit_result(str(os.path.exists("new/hidden/secret")).encode())
 """
 
 
@@ -282,18 +281,19 @@ def test_rename_outside_a_read_only_sandbox_adds_no_access(site, create_pool, tm
     pool = create_pool(3, settings={"restart_timeout_seconds": 5})
     directory = create_user_directory(site, tmp_path.name + mount_kind)
     (directory / "old/hidden/secret").touch()
-    options, path, mode = {
-        "hiding": (["--tmpfs", directory / "old/hidden"], "new/hidden/secret", os.F_OK),
-        "writable": (["--bind", directory / "old", directory / "old"], "old", os.W_OK),
+    options = {
+        "hiding": ["--tmpfs", directory / "old/hidden"],
+        "writable": ["--bind", directory / "old", directory / "old"],
     }[mount_kind]
     prefix = ["bwrap", "--ro-bind", "/", "/", "--dev", "/dev", *options]
-    command = [*prefix, sys.executable, "-c", RESTARTING_SCRIPT, path, mode]
+    command = [*prefix, sys.executable, "-c", RESTARTING_SCRIPT]
     with pool.start_command("run", "--", *command, cwd=directory) as parent:
         assert parent.stdout.readline() == "forked\n", parent.communicate()
         (directory / "old").rename(directory / "new")
         (directory / "old").mkdir()
         (directory / "renamed").touch()
         assert parent.stdout.read() == "False\n"
+    assert not (directory / "old/written").exists()
 
 
 def test_clone_does_not_start_after_a_hidden_directory_has_moved(site, create_pool, tmp_path):

@@ -156,22 +156,12 @@ def test_files_are_merged_below_a_fuse_root(site, fuse_container_prefix, index_d
     summary_path.unlink()
 
 
-def test_task_cannot_miss_a_file_below_a_fuse_root(site, fuse_container_prefix):
-    for name, expected_status in [("missing", 0), ("settings", 1)]:
-        script = f'NR == 1 {{ getline label <"/usr/{name}" }} {{ print label $0 }}'
-        job = ["--output=/dev/null", "--", *fuse_container_prefix, "mawk", script, "{}"]
-        result = site.run_command("map", *MAP_OPTIONS, *job, is_root=True, check=False)
-        assert result.returncode == expected_status, result.stderr
-    assert "/usr/settings" in result.stderr and "missing on a clone's host" in result.stderr
-
-
-def test_task_cannot_miss_a_directory_below_a_fuse_root(site, fuse_container_prefix):
-    for path, expected_status in [("/usr/missing", 0), ("/data", 0), ("/usr/models", 1)]:
-        script = f'opendir($directory, "{path}") if $. == 1'
-        job = ["--output=/dev/null", "--", *fuse_container_prefix, "perl", "-pe", script, "{}"]
-        result = site.run_command("map", *MAP_OPTIONS, *job, is_root=True, check=False)
-        assert result.returncode == expected_status, result.stderr
-    assert "/usr/models" in result.stderr and "first is missing" in result.stderr
+def test_task_reads_and_lists_the_image_below_a_fuse_root(site, fuse_container_prefix):
+    script = """next if $. % 4; open($file, "/usr/settings"); opendir($models, "/usr/models");
+        print grep(/^[a-z]/, readdir($models)), <$file>"""
+    job = ["--output=labels.txt", "--", *fuse_container_prefix, "perl", "-ne", script, "{}"]
+    site.run_command("map", *MAP_OPTIONS, *job, is_root=True)
+    assert (site.work_directory / "labels.txt").read_text() == "firstlabel\n" * READ_COUNT
 
 
 def test_serve_watches_the_files_of_its_container(site, container_prefix, expected_records):
@@ -329,8 +319,6 @@ def import_optional_module(name):
         return __import__(name).__name__
     except ImportError:
         return "absent"
-    except RuntimeError as error:
-        return str(error).split("; ")[-1]
 names = ["colorsys", "encodings.cp850", "no_such_module"]
 print(*flockfork.map(import_optional_module, names, clone_count=1, timeout=60), sep=", ")
 """
@@ -348,10 +336,7 @@ def test_python_map(site, runtime):
         shutil.copytree(library_directory, root / library_directory.relative_to("/"), ignore=ignore)
         prefix = format_apptainer(site, root, *["--underlay"] * (runtime != "apptainer"))
     result = site.run_command("run", "--", *prefix, sys.executable, "-c", PYTHON_SCRIPT)
-    imports = "colorsys, encodings"
-    if runtime == "apptainer":
-        imports = "import colorsys before the fork, import encodings.cp850 before the fork"
-    assert result.stdout == f"data datadata\nTypeError\n{imports}, absent\n"
+    assert result.stdout == "data datadata\nTypeError\ncolorsys, encodings, absent\n"
 
 
 TMPFS_SCRIPT = """
@@ -361,25 +346,14 @@ for name, size_bytes, file_count in ("complete", 9, 2), ("large", 99999, 1), ("x
     for index in range(file_count):
         pathlib.Path("/tmp", name, str(index)).write_bytes(b"a" * size_bytes)
 def count_bytes(name):
-    try:
-        paths = pathlib.Path("/tmp", name).iterdir()
-        return sum(len(path.read_bytes()) for path in paths if path.is_file())
-    except PermissionError:
-        return "error"
+    return sum(len(path.read_bytes()) for path in pathlib.Path("/tmp", name).iterdir())
 print(*flockfork.map(count_bytes, ["complete", "large", "x/many"], clone_count=1, timeout=60))
 """
 
 
-def test_files_beyond_the_limits_of_a_tmpfs_copy_give_errors(site):
+def test_clone_reads_the_tmpfs_of_its_container(site):
     command = [*site.format_bubblewrap(), sys.executable, "-c", TMPFS_SCRIPT]
-    assert site.run_command("run", "--", *command).stdout == "18 error 300\n"
-
-
-def test_tmpfs_with_too_many_entries_is_refused(site):
-    script = TMPFS_SCRIPT.replace("1, 300", "0, 65536")
-    command = [*site.format_bubblewrap(), sys.executable, "-c", script]
-    result = site.run_command("run", "--", *command, check=False)
-    assert "the tmpfs at /tmp has more than 65536 entries" in result.stderr
+    assert site.run_command("run", "--", *command).stdout == "18 99999 300\n"
 
 
 # Enters a Landlock domain that forbids making block devices, and executes its arguments.

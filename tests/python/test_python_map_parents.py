@@ -412,23 +412,6 @@ def test_reader_with_threads_of_htslib_fails(run_script):
     """)
 
 
-def test_module_that_only_the_parent_has_found_is_no_import_error(run_script):
-    run_script("""
-        for name in ("settings.py", "notes.txt", "old.2.py"):
-            open(name, "w").close()
-        os.mkdir("tool.d")
-        os.mkdir("colorsys")
-        sys.path[0] = os.getcwd()
-        map_items(lambda name:
-            os.system(f"rm -rf {name}") or __import__(name).ONE_THIRD, ["colorsys"])
-        for name in ("notes", "old", "tool"):
-            with raises(ImportError):
-                map_items(__import__, [name])
-        with raises(RuntimeError, match="import settings before the fork"):
-            map_items(lambda name: (os.system("rm -f settings.py"), __import__(name)), ["settings"])
-    """)
-
-
 def test_inherited_executors_and_pools_do_not_hang(run_script):
     run_script("""
         from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -595,25 +578,6 @@ def test_file_whose_offset_the_parent_moves_fails_every_use(run_script, mode, bu
             after_in_parent=lambda: os.getpid() == parent_pid and os.read(fd, 1),
             after_in_child=wait_for_moved_offset)
         assert map_items(use_file, [False]) == [True]
-    """)
-
-
-def test_tempfile_works_on_a_host_that_lacks_tmpdir(run_script):
-    run_script("""
-        import tempfile
-        def get_directory(_):
-            with tempfile.NamedTemporaryFile() as file:
-                return os.path.dirname(file.name)
-        path = os.environ["TMPDIR"] = os.path.abspath("temporary")
-        os.mkdir(path)
-        tempfile.tempdir = None
-        assert [get_directory(0)] == map_items(get_directory, [0]) == [path]
-        os.rmdir(path)  # The hosts of the pool share one file system.
-        assert map_items(get_directory, [0]) == ["/tmp"]
-        assert tempfile.tempdir == path
-        tempfile.tempdir = os.path.abspath("chosen_by_program")
-        with raises(FileNotFoundError):
-            map_items(get_directory, [0])
     """)
 
 

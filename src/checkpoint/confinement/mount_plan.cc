@@ -53,6 +53,7 @@ class MountPlanner {
     proto::Mount mount;
     mount.set_mount_point(entry.mount_point);
     mount.set_attributes(entry.attributes);
+    mount.set_is_directory(enclosing == nullptr);
     const std::string& type = entry.file_system_type;
     if (type == "proc" && entry.root != "/") {
       // In the clone's namespace, this path leads into its own procfs.
@@ -60,7 +61,14 @@ class MountPlanner {
     } else if (type != "proc" && DescribeHostSource(entry, enclosing, mount)) {
       mount.set_receives_mounts(ReceivesHostMounts(entry, daemon_.FindMount(mount.host_path())));
       mount.set_is_recursive(HasAllHostMounts(mount));
-    } else if (type == "proc" || type == "tmpfs" || type == "devpts") {
+      MountKeys keys = daemon_.GetKeys(mount.host_path());
+      mount.set_machine_key(std::move(keys.machine_key));
+      mount.set_network_key(std::move(keys.network_key));
+      mount.set_is_system_volume(&daemon_.FindMount(mount.host_path()) ==
+                                 &daemon_.FindMount("/usr"));
+    } else if (type == "proc" || type == "devpts" ||
+               (type == "tmpfs" && entry.mount_point == "/dev")) {
+      mount.set_is_directory(entry.root == "/" || type == "tmpfs");
       mount.set_file_system_type(type);
       for (const std::string& option : entry.options) {
         if (IsPortableOption(option)) mount.add_options(option);
@@ -103,6 +111,11 @@ class MountPlanner {
         !mount.is_recursive()) {
       return false;
     }
+    const bool follows_enclosing =
+        enclosing->network_key() == kAutomountKey
+            ? !mount.network_key().empty()
+            : IsSystemPath(enclosing->host_path()) && IsSystemPath(mount.host_path());
+    if (!follows_enclosing) return false;
     const MountEntry& source = daemon_.FindMount(mount.host_path());
     if (enclosing->receives_mounts() && !mount.receives_mounts() &&
         !source.peer_group_ids.empty()) {

@@ -8,8 +8,8 @@
 namespace flockfork {
 
 // Expresses the mounts of `guest` by the paths of `daemon`, which another host can resolve. A
-// subtree that equals the daemon's becomes one recursive mount. Does no I/O, so the fields that
-// describe files stay unset. Neither table may be empty.
+// system directory or an automatic mount that equals the daemon's becomes one recursive mount. Does
+// no I/O, so the fields that describe files stay unset. Neither table may be empty.
 std::vector<proto::Mount> PlanMounts(const MountTable& guest, const MountTable& daemon);
 
 }  // namespace flockfork

@@ -15,6 +15,10 @@ const std::string kHostText =
     "3 1 0:3 /export /home rw - nfs server:/export rw\n"
     "4 3 0:4 / /home/a/disk rw - ext4 /dev/sdb rw\n";
 
+const std::string kSystemText =
+    "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
+    "2 1 0:2 / /sys rw master:1 - sysfs sysfs rw\n";
+
 // Returns "MOUNT_POINT=SOURCE" for each mount, with "*" if it is recursive and "?" if optional.
 std::vector<std::string> FormatPlan(const std::string& guest_text,
                                     const std::string& host_text = kHostText) {
@@ -27,16 +31,25 @@ std::vector<std::string> FormatPlan(const std::string& guest_text,
   return lines;
 }
 
-TEST(MountPlanTest, MountsOfTheHostBecomeOneRecursiveMount) {
+TEST(MountPlanTest, EachMountHasAPathOfTheHost) {
   EXPECT_THAT(FormatPlan(kHostText + "5 1 8:1 /jobs/7\\040a /tmp rw - ext4 /dev/sda1 rw\n"),
-              ElementsAre("/=/*", "/proc=proc", "/tmp=/jobs/7 a*"));
+              ElementsAre("/=/*", "/home=/home*?", "/home/a/disk=/home/a/disk*?", "/proc=proc",
+                          "/tmp=/jobs/7 a*"));
+}
+
+TEST(MountPlanTest, SystemAndAutomaticMountsBecomeRecursiveMounts) {
+  const std::string text = kSystemText +
+                           "3 2 0:3 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw\n"
+                           "4 1 0:4 / /home rw - autofs auto.home rw\n"
+                           "5 4 0:5 / /home/a rw - nfs server:/a rw\n";
+  EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/home=/home*?", "/sys=/sys*?"));
 }
 
 TEST(MountPlanTest, CoveredMountsAreOmitted) {
   EXPECT_THAT(FormatPlan(kHostText + "5 3 0:9 / /home rw - tmpfs tmpfs rw\n"),
-              ElementsAre("/=/*", "/home=tmpfs", "/proc=proc"));
+              ElementsAre("/=/*", "/home=", "/proc=proc"));
   EXPECT_THAT(FormatPlan(kHostText + "5 3 0:9 / /home/a rw - tmpfs tmpfs rw\n"),
-              ElementsAre("/=/*", "/home/a=tmpfs", "/proc=proc"));
+              ElementsAre("/=/*", "/home=/home*?", "/home/a=", "/proc=proc"));
 }
 
 TEST(MountPlanTest, MountThatTheGuestLacksIsNotIncluded) {
@@ -45,9 +58,9 @@ TEST(MountPlanTest, MountThatTheGuestLacksIsNotIncluded) {
 }
 
 TEST(MountPlanTest, ReadOnlyMountOfTheHostIsListed) {
-  const std::string text = kHostText + "5 1 0:9 / /data rw - nfs server:/data ro\n";
-  EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/data=/data*?", "/proc=proc"));
-  EXPECT_EQ(PlanMounts(MountTable(text), MountTable(text)).at(1).recursive_attributes(),
+  const std::string text = kSystemText + "5 2 0:9 / /sys/a rw - tmpfs tmpfs ro\n";
+  EXPECT_THAT(FormatPlan(text, text), ElementsAre("/=/*", "/sys=/sys*?", "/sys/a=/sys/a*?"));
+  EXPECT_EQ(PlanMounts(MountTable(text), MountTable(text)).at(2).recursive_attributes(),
             MOUNT_ATTR_RDONLY);
 }
 
@@ -73,18 +86,18 @@ TEST(MountPlanTest, OnlyPeerGroupOfTheHostReceivesItsMounts) {
 }
 
 TEST(MountPlanTest, PrivateMountBelowSlaveMountIsListed) {
-  const std::string root_text = "1 0 8:1 / / rw master:1 - ext4 /dev/sda1 rw\n";
-  const std::string guest_text = root_text + "2 1 8:2 / /data rw - ext4 /dev/sda2 rw\n";
-  const std::string host_text = root_text + "2 1 8:2 / /data rw shared:2 - ext4 /dev/sda2 rw\n";
-  EXPECT_THAT(FormatPlan(host_text, host_text), ElementsAre("/=/*"));
-  EXPECT_THAT(FormatPlan(guest_text, guest_text), ElementsAre("/=/*"));
-  ASSERT_THAT(FormatPlan(guest_text, host_text), ElementsAre("/=/*", "/data=/data*?"));
-  EXPECT_FALSE(PlanMounts(MountTable(guest_text), MountTable(host_text)).at(1).receives_mounts());
+  const std::string guest_text = kSystemText + "3 2 0:3 / /sys/a rw - tmpfs tmpfs rw\n";
+  const std::string host_text = kSystemText + "3 2 0:3 / /sys/a rw shared:2 - tmpfs tmpfs rw\n";
+  EXPECT_THAT(FormatPlan(host_text, host_text), ElementsAre("/=/*", "/sys=/sys*?"));
+  EXPECT_THAT(FormatPlan(guest_text, guest_text), ElementsAre("/=/*", "/sys=/sys*?"));
+  ASSERT_THAT(FormatPlan(guest_text, host_text),
+              ElementsAre("/=/*", "/sys=/sys*?", "/sys/a=/sys/a*?"));
+  EXPECT_FALSE(PlanMounts(MountTable(guest_text), MountTable(host_text)).at(2).receives_mounts());
 }
 
 TEST(MountPlanTest, IdMappedMountIsNotReplacedWithItsUnmappedSource) {
   EXPECT_THAT(FormatPlan(kHostText + "5 1 8:1 /data /mnt rw,idmapped - ext4 /dev/sda1 rw\n"),
-              ElementsAre("/=/*", "/mnt=", "/proc=proc"));
+              testing::Contains("/mnt="));
 }
 
 TEST(MountPlanTest, SourceThatTheDaemonCannotNameHasNoPath) {

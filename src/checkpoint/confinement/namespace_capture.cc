@@ -9,12 +9,13 @@
 
 #include "base/text_file.h"
 #include "checkpoint/confinement/confinement.h"
+#include "checkpoint/confinement/device_directory.h"
 #include "checkpoint/confinement/mount_plan.h"
-#include "checkpoint/confinement/tmpfs_copy.h"
 #include "checkpoint/files/file_writers.h"
 #include "checkpoint/refusal.h"
 #include "process/file_credentials.h"
 #include "process/file_identity.h"
+#include "process/kernel_time.h"
 #include "process/limits.h"
 #include "process/mounts.h"
 #include "system/procfs.h"
@@ -27,6 +28,7 @@ constexpr std::pair<const char*, uint32_t> kEmptyNamespaces[] = {{"ns/net", CLON
                                                                  {"ns/uts", CLONE_NEWUTS},
                                                                  {"ns/cgroup", CLONE_NEWCGROUP}};
 constexpr int kMaxMountAttemptCount = 8;
+constexpr absl::string_view kWatchedTypes[] = {"btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs"};
 
 // Whether a link in /proc, such as a namespace, leads to the same file for both processes.
 bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
@@ -208,7 +210,7 @@ struct MountInspector {
                              O_PATH | O_DIRECTORY | O_CLOEXEC));
     mount.set_is_directory(self.IsValid());
     if (mount.file_system_type() == "tmpfs") {
-      FF_RETURN_IF_ERROR(copier.CopyFiles(source.Get(), mount));
+      FF_RETURN_IF_ERROR(CopyDeviceDirectory(source.Get(), credentials, mount));
     } else if (!mount.is_directory()) {
       mount.clear_file_system_type();  // A terminal of a private devpts.
     }
@@ -241,7 +243,6 @@ struct MountInspector {
   int root_fd;
   const proto::Credentials& credentials;
   const GuestPathOpener& open_in_guest;
-  TmpfsCopier copier{credentials};
 };
 
 }  // namespace
@@ -257,6 +258,7 @@ absl::Status NamespaceCapture::ListNamespaces(pid_t pid, pid_t caller_tid,
   }
   if (!IsShared(caller_tid, getpid(), "ns/user")) {
     FF_RETURN_IF_ERROR(DescribeUserNamespace(caller_tid, *confinement.mutable_user_namespace()));
+    FF_ASSIGN_OR_RETURN(roots_->user_namespace, OpenProcFile(caller_tid, "ns/user", O_RDONLY));
   }
   return OpenMounts(caller_tid);
 }
@@ -269,10 +271,9 @@ absl::Status NamespaceCapture::OpenMounts(pid_t tid) {
         "that calls pivot_root, such as bubblewrap or Apptainer",
         root_path);
   }
-  FF_ASSIGN_OR_RETURN(UniqueFd root, OpenProcFile(tid, "root", O_PATH));
-  // A mount belongs to one namespace.
-  if (GetMountId(root.Get()) == GetMountId(AT_FDCWD, "/")) return absl::OkStatus();
-  root_ = std::move(root);
+  roots_->fork_time_ns = ToNanoseconds(ReadClock(CLOCK_REALTIME_COARSE));
+  FF_ASSIGN_OR_RETURN(roots_->directories["/"], OpenProcFile(tid, "root", O_PATH));
+  FF_ASSIGN_OR_RETURN(roots_->mount_namespace, OpenProcFile(tid, "ns/mnt", O_RDONLY));
   FF_ASSIGN_OR_RETURN(mount_table_, OpenProcFile(tid, "mountinfo", O_RDONLY));
   return absl::OkStatus();
 }
@@ -286,14 +287,25 @@ absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_gue
     return MakeRefusal("the root directory of the process or of flockforkd is not a mount point");
   }
   const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
-  if (!guest.HasRestriction(daemon, machine)) return absl::OkStatus();
+  const int root_fd = roots_->directories.at("/").Get();
+  for (const auto& [path, mount] : guest.GetMounts()) {
+    if (IsSystemPath(path) || std::ranges::count(kWatchedTypes, mount.file_system_type) == 0)
+      continue;
+    roots_->rename_watch.AddFileSystem(root_fd, "." + path);
+  }
+  // A mount belongs to one namespace.
+  if (GetMountId(root_fd) == GetMountId(AT_FDCWD, "/") || !guest.HasRestriction(daemon, machine)) {
+    const std::vector<proto::Mount> mounts = PlanMounts(daemon, daemon);
+    descriptor.mutable_mounts()->Assign(mounts.begin(), mounts.end());
+    return absl::OkStatus();
+  }
   if (guest.GetMounts().size() > kMaxMountCount) {
     return MakeRefusal("the process has %d mounts, and the limit is %d; bind fewer directories",
                        guest.GetMounts().size(), kMaxMountCount);
   }
   std::vector<proto::Mount> mounts = PlanMounts(guest, daemon);
   const proto::Credentials credentials = GetHostCredentials(descriptor);
-  MountInspector inspector{guest, daemon, root_.Get(), credentials, open_in_guest};
+  MountInspector inspector{guest, daemon, root_fd, credentials, open_in_guest};
   for (proto::Mount& mount : mounts) {
     if (mount.is_optional()) {
       inspector.InspectOptionalMount(mount);
@@ -302,18 +314,31 @@ absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_gue
     FF_RETURN_IF_ERROR(AddContext(inspector.InspectMount(mount),
                                   "inspecting the process's mount at " + mount.mount_point()));
   }
-  descriptor.mutable_confinement()->mutable_mounts()->Assign(mounts.begin(), mounts.end());
+  descriptor.mutable_mounts()->Assign(mounts.begin(), mounts.end());
+  descriptor.mutable_confinement()->set_has_own_mounts(true);
   return absl::OkStatus();
+}
+
+void NamespaceCapture::OpenWorkingDirectories(const proto::Descriptor& descriptor) const {
+  const proto::Credentials credentials = GetHostCredentials(descriptor);
+  std::filesystem::path path = "/";
+  for (const auto& name : std::filesystem::path(descriptor.working_directory()).relative_path()) {
+    auto directory =
+        OpenAsDaemonOrGuest(roots_->directories.at(path).Get(), name / ".", credentials);
+    if (!directory.ok()) return;
+    roots_->directories[path /= name] = *std::move(directory);
+  }
 }
 
 absl::Status NamespaceCapture::CompleteDescription(const GuestPathOpener& open_in_guest,
                                                    proto::Descriptor& descriptor) {
-  for (int attempt = 1; root_.IsValid(); ++attempt) {
+  for (int attempt = 1;; ++attempt) {
     const absl::Status status = DescribeMounts(open_in_guest, descriptor);
     if (status.ok()) break;
     const bool has_table_changed = absl::IsAborted(status) || absl::IsNotFound(status);
     if (!has_table_changed || attempt == kMaxMountAttemptCount) return status;
   }
+  OpenWorkingDirectories(descriptor);
   const proto::Confinement& confinement = descriptor.confinement();
   if (confinement.has_user_namespace()) return CheckIdsAreUniform(descriptor);
   if (confinement.ByteSizeLong() == 0) return absl::OkStatus();

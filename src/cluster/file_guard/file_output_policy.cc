@@ -28,13 +28,13 @@ bool MatchesPattern(const std::string& pattern, const std::string& text) {
   return fnmatch(pattern.c_str(), text.c_str(), /*flags=*/0) == 0;
 }
 
+}  // namespace
+
 bool IsNonOutputPath(const std::string& path) {
   return (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
          std::ranges::any_of(kNonOutputPatterns,
                              [&](const char* pattern) { return MatchesPattern(pattern, path); });
 }
-
-}  // namespace
 
 bool FileOperation::WritesToPath() const {
   if (kind == Kind::kOpen) {

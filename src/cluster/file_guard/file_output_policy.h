@@ -16,6 +16,9 @@
 
 namespace flockfork {
 
+// Whether `path` is a device, a descriptor, a semaphore, or a cache of Python or the JVM.
+bool IsNonOutputPath(const std::string& path);
+
 // One system call on a path.
 struct FileOperation {
   using Kind = file_delegation::Kind;

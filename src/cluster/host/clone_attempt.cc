@@ -7,6 +7,7 @@
 
 #include "base/pipe.h"
 #include "base/status.h"
+#include "cluster/files/written_files.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
 #include "cluster/host/image_fetch.h"
@@ -35,6 +36,10 @@ AttemptOutcome DescribeSourceLoss(const absl::Status& status) {
   return {.failure_reason = std::string(status.message()),
           .is_retriable = false,
           .is_source_timeout = true};
+}
+
+std::string DescribePagingFailure(const absl::Status& status) {
+  return absl::StrCat(absl::IsDataLoss(status) ? "" : "paging failed: ", status.message());
 }
 
 }  // namespace
@@ -66,9 +71,8 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
   const auto on_paging_failure = [this](const absl::Status& status) {
     // Without a source, every further attempt would block on the same pages.
     const bool is_source_lost = absl::IsUnavailable(status);
-    RecordFailure(is_source_lost
-                      ? DescribeSourceLoss(status)
-                      : AttemptOutcome{absl::StrCat("paging failed: ", status.message())});
+    RecordFailure(is_source_lost ? DescribeSourceLoss(status)
+                                 : AttemptOutcome{DescribePagingFailure(status)});
   };
   return process_->RestoreImage(
       std::move(image),
@@ -119,8 +123,7 @@ absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(in
   FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> further, task_processes_.CreateProcess());
   const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
     if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
-    process.RecordFailure(
-        MakeGuestError(ECHILD, absl::StrCat("paging failed: ", status.message())));
+    process.RecordFailure(MakeGuestError(ECHILD, DescribePagingFailure(status)));
   };
   RestoredProcess& process = further->GetProcess();
   FF_RETURN_IF_ERROR(
@@ -153,12 +156,28 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
               outcome.failure_reason.empty() ? "success" : outcome.failure_reason);
 
   WaitForNamespaceHolds(outcome, on_hold);
+  const std::string file_note = KeepWrittenFiles(outcome);
   process_->KillNamespace();
-  log_->FinishLog();
+  log_->FinishLog(file_note);
   std::shared_ptr<void> exit_note = context_.admission.RecordExitedClone();
   RecordOutcome(outcome, /*has_exited=*/true);
   GetMetrics().running_clones.Decrement();
   return exit_note;
+}
+
+// Returns a line for the log.
+std::string CloneAttempt::KeepWrittenFiles(AttemptOutcome& outcome) {
+  const ProcessView& view = process_->GetView();
+  if (view.plan.empty()) return "";
+  process_->KillAndWaitForSignals();
+  const MemberIdentity& identity = GetMember()->GetIdentity();
+  const absl::StatusOr<std::string> line = ArchiveWrittenFiles(
+      view.layers, context_.data_directory, fork_id_, identity.member_id, identity.attempt);
+  if (line.ok()) return *line;
+  const std::string reason =
+      absl::StrCat("cannot keep the files that the clone has written: ", line.status().message());
+  if (outcome.failure_reason.empty()) outcome = {reason};
+  return absl::StrCat("[flockfork: ", reason, "]\n");
 }
 
 // The member's outcome does not wait for the holds.

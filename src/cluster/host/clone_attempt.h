@@ -90,6 +90,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd);
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
+  std::string KeepWrittenFiles(AttemptOutcome& outcome);
   bool RunExitHandler(const std::string& failure_reason);
   bool IsNamespaceHeld() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return hold_count_ > 0 && (!kill_outcome_ || spares_snapshots_);

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "config/daemon_config.h"
+#include "files/generation_files.h"
 
 namespace flockfork {
 
@@ -49,7 +50,8 @@ absl::Status LocalImage::OpenOrUpdateImage(const proto::GenerationSpec& spec,
     ApplyGroup(*image, group);
     return absl::OkStatus();
   }
-  FF_ASSIGN_OR_RETURN(auto image, OpenForkImage(context_.pager, spec, group, /*snapshot=*/nullptr));
+  FF_ASSIGN_OR_RETURN(
+      auto image, OpenForkImage(context_.pager, context_.files, spec, group, /*snapshot=*/nullptr));
   ExchangeImage(std::move(image));
   return absl::OkStatus();
 }
@@ -58,6 +60,7 @@ void LocalImage::ApplyGroup(const ForkImage& image, proto::PageGroup group) {
   // `group` can predate this host's standby role, and would then end it.
   if (is_standby_) *group.add_servers() = context_.this_host;
   image.generation->UpdateGroup(ToPeerGroup(group));
+  if (image.files != nullptr) image.files->UpdateGroup(group.servers(), group.receivers());
 }
 
 TimePoint LocalImage::ApplyRecordedGroup() {

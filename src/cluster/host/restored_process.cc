@@ -9,6 +9,7 @@
 #include "base/fd_wait.h"
 #include "base/pidfd.h"
 #include "base/status.h"
+#include "files/generation_files.h"
 #include "restore/collapse_filter.h"
 #include "system/procfs.h"
 
@@ -104,6 +105,11 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
                       options.stdin_fd >= 0 ? options.stdin_fd : GetUnreadableInput());
   const ImageMapping image_mapping = image_->generation->DescribeImageMapping();
   has_collapse_filter_ = NeedsCollapseFilter(image_mapping);
+  if (image_->files != nullptr) {
+    FF_ASSIGN_OR_RETURN(view_,
+                        image_->files->GetView().PrepareProcess(
+                            image_->descriptor, options.has_private_writes, options.deadline));
+  }
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
       .stdout_fd = options.stdout_fd,
@@ -117,12 +123,20 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .image_mapping = image_mapping,
       .stdin_fd = stdin_fd,
       .cgroup_fd = cgroup_fd,
+      .view = view_,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.
   if (process_->HasExited()) return absl::AbortedError("the clone was killed");
   FF_ASSIGN_OR_RETURN(min_accept_time_, FlushAcceptQueue(options.socket_path, options.deadline));
   pid_namespace_inode_ = namespaces.front();
+  if (image_->files != nullptr) {
+    view_registration_ = image_->files->GetView().GetUsers().AddUser(
+        namespaces.front(), [this](const absl::Status& error) {
+          if (on_paging_failure_) on_paging_failure_(error);
+          process_->KillAndWaitForSignals();
+        });
+  }
   // Without resume pages, the process's report has already shown that pages arrive.
   return resume_pages.empty() ? absl::OkStatus() : WaitForServer(options.deadline);
 }

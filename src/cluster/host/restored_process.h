@@ -33,6 +33,7 @@ class RestoredProcess {
     std::string socket_path;        // As in RestoreRequest.
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
+    bool has_private_writes = false;  // As in ViewPolicy.
   };
 
   // Creates the namespaces, which do not depend on the image.
@@ -62,7 +63,9 @@ class RestoredProcess {
   std::string ExplainFailure(std::string failure_reason) const;
   // Ends the process and its descendants without waiting.
   void KillNamespace() { process_->Kill(); }
-  // The same, except for the snapshot processes of nested forks.
+  // See CloneProcess.
+  void KillAndWaitForSignals() { process_->KillAndWaitForSignals(); }
+  // Like KillNamespace, except for the snapshot processes of nested forks.
   void KillExceptSnapshots();
 
   // Returns the current usage of the namespace. Thread-safe.
@@ -77,6 +80,7 @@ class RestoredProcess {
   ino_t GetPidNamespace() const { return pid_namespace_inode_; }
   CloneMemory& GetMemory() const { return *memory_; }
   const std::vector<int>& GetServedFileIndexes() const { return process_->GetServedFileIndexes(); }
+  const ProcessView& GetView() const { return *view_; }
   // Whether the restore has added the seccomp filter that a mapping of the image file needs.
   bool HasCollapseFilter() const { return has_collapse_filter_; }
 
@@ -89,6 +93,7 @@ class RestoredProcess {
   void RecordUsage(const ProcessUsage& usage);
 
   std::shared_ptr<const ForkImage> image_;
+  std::shared_ptr<ProcessView> view_ = std::make_shared<ProcessView>("");
   std::function<void(absl::Status)> on_paging_failure_;
   std::atomic<ino_t> pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;
@@ -99,6 +104,7 @@ class RestoredProcess {
   std::unique_ptr<CloneCgroup::Leaf> cgroup_leaf_;
   const std::unique_ptr<CloneProcess> process_;
   std::unique_ptr<CloneMemory> memory_;
+  std::shared_ptr<void> view_registration_;
 };
 
 }  // namespace flockfork

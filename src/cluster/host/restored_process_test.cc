@@ -41,8 +41,9 @@ TEST(RestoredProcessTest, ProcessesOfOneGenerationHaveSeparateMemoryStreamsAndLi
   TestHost host;
   const std::shared_ptr<Snapshot> snapshot = CaptureEchoGuest();
   host.GetTransport().SetSource(snapshot);
-  const auto image = GetValue(OpenForkImage(
-      host.GetPager(), MakeGenerationSpec(snapshot->GetDescriptor()), {}, /*snapshot=*/nullptr));
+  const auto image = GetValue(OpenForkImage(host.GetPager(), /*files=*/nullptr,
+                                            MakeGenerationSpec(snapshot->GetDescriptor()), {},
+                                            /*snapshot=*/nullptr));
 
   EchoProcess first(image);
   EXPECT_EQ(first.ExchangeByte('a'), 'p');

@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "cluster/coordinator/memory_servers.h"
+#include "files/generation_files.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
@@ -56,7 +57,11 @@ bool StandbyRole::IsCopyUnrecorded(const proto::ForkRecord& record) const {
 
 void StandbyRole::RecordCopyIfComplete(const std::string& fork_id) {
   const std::shared_ptr<const ForkImage> image = image_.GetImage();
-  if (image == nullptr || !image->generation->IsComplete()) return;
+  if (image == nullptr ||
+      (image->files != nullptr && !image->files->PrepareStandby(image->descriptor)) ||
+      !image->generation->IsComplete()) {
+    return;
+  }
   // The files follow the memory, which every clone needs.
   if (!files_.PrepareFiles(image, fork_id) || !image->generation->IsComplete()) return;
   const auto add_this_host = [this](proto::ForkRecord& record) {

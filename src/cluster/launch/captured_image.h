@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "checkpoint/files/file_roots.h"
 #include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
 #include "proto/image.pb.h"
@@ -44,6 +45,7 @@ struct CapturedImage {
   ImageSummary summary;
   std::shared_ptr<const proto::Descriptor> descriptor;
   std::shared_ptr<PageSource> pages;
+  std::shared_ptr<const FileRoots> file_roots;
   // Whether `pages` is lost for good, as after a kill of the snapshot process. Does not block.
   std::function<bool()> is_source_lost = [] { return false; };
   GenerationIdAllocator generation_ids;

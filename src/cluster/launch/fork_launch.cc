@@ -286,9 +286,9 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
 
   auto page_source = std::make_shared<MonitoredPageSource>(captured_image_->pages);
   page_source_ = page_source.get();
-  FF_ASSIGN_OR_RETURN(image_,
-                      OpenForkImage(context_.pager, std::move(spec), group, std::move(page_source),
-                                    captured_image_->is_source_lost));
+  FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, context_.files, std::move(spec), group,
+                                            std::move(page_source), captured_image_->file_roots,
+                                            captured_image_->is_source_lost));
   return absl::OkStatus();
 }
 

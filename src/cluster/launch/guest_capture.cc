@@ -77,6 +77,7 @@ absl::StatusOr<SharedCapturedImage> CaptureGuest(const ClusterContext& context,
   image->summary = request.summary;
   image->summary.platform = snapshot->GetDescriptor().platform();
   image->descriptor = {snapshot, &snapshot->GetDescriptor()};
+  image->file_roots = snapshot->GetFileRoots();
   image->pages = snapshot;
   image->is_source_lost = [origins = snapshot->GetOrigins()] {
     return origins->HasSnapshotExited();

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "memory/reference_ring.h"
 
 namespace flockfork {
 namespace {
@@ -26,14 +27,16 @@ absl::StatusOr<UserfaultfdReferences> UserfaultfdReferences::Create(UniqueFd ref
   UserfaultfdReferences references;
   references.ring_ = std::move(reference_ring);
   // The kernel limits the table to RLIMIT_NOFILE, which also limits what there is to reference.
-  const size_t slot_count = std::min<size_t>(kSlotsPerProcess * max_process_count, getdtablesize());
+  const size_t slot_count = std::min<size_t>(
+      kFirstUserfaultfdSlot + kSlotsPerProcess * max_process_count, getdtablesize());
   const std::vector<int> fds(slot_count, kEmptySlot);
   if (syscall(SYS_io_uring_register, references.ring_.Get(), IORING_REGISTER_FILES, fds.data(),
               slot_count) != 0) {
     return MakeErrnoError("IORING_REGISTER_FILES(slot_count=%d) failed", slot_count);
   }
-  references.free_slots_.resize(slot_count);
-  std::iota(references.free_slots_.begin(), references.free_slots_.end(), 0);
+  references.free_slots_.resize(slot_count - kFirstUserfaultfdSlot);
+  std::iota(references.free_slots_.begin(), references.free_slots_.end(),
+            uint32_t{kFirstUserfaultfdSlot});
   references.barrier_epoll_.Reset(epoll_create1(EPOLL_CLOEXEC));
   if (!references.barrier_epoll_.IsValid()) return MakeErrnoError("epoll_create1 failed");
   FF_RETURN_IF_ERROR(references.AddBarrier(std::move(fork_barrier)));
@@ -45,7 +48,7 @@ absl::Status UserfaultfdReferences::AddReference(const Userfaultfd& userfaultfd)
     return absl::ResourceExhaustedError(absl::StrFormat(
         "the clone's processes have more than %d userfaultfds", slots_by_fd_.size()));
   }
-  FF_RETURN_IF_ERROR(SetSlot(free_slots_.back(), userfaultfd.GetFd()));
+  FF_RETURN_IF_ERROR(SetRingSlot(ring_.Get(), free_slots_.back(), userfaultfd.GetFd()));
   slots_by_fd_[userfaultfd.GetFd()] = free_slots_.back();
   free_slots_.pop_back();
   return absl::OkStatus();
@@ -53,7 +56,8 @@ absl::Status UserfaultfdReferences::AddReference(const Userfaultfd& userfaultfd)
 
 void UserfaultfdReferences::RemoveReference(const Userfaultfd& userfaultfd) {
   const uint32_t slot = slots_by_fd_.extract(userfaultfd.GetFd()).mapped();
-  SetSlot(slot, kEmptySlot).IgnoreError();  // The slot's next file would replace it too.
+  SetRingSlot(ring_.Get(), slot, kEmptySlot)
+      .IgnoreError();  // The slot's next file would replace it too.
   free_slots_.push_back(slot);
 }
 
@@ -83,14 +87,6 @@ void UserfaultfdReferences::RemoveExitedBarriers() {
     RemoveReference(barrier);
     return true;
   });
-}
-
-absl::Status UserfaultfdReferences::SetSlot(uint32_t slot, int fd) const {
-  const io_uring_files_update update{.offset = slot, .fds = reinterpret_cast<uintptr_t>(&fd)};
-  if (syscall(SYS_io_uring_register, ring_.Get(), IORING_REGISTER_FILES_UPDATE, &update, 1) == 1) {
-    return absl::OkStatus();
-  }
-  return MakeErrnoError("IORING_REGISTER_FILES_UPDATE(slot=%d, fd=%d) failed", slot, fd);
 }
 
 absl::Status UserfaultfdReferences::AddBarrier(UniqueFd fd) {

@@ -48,7 +48,6 @@ class UserfaultfdReferences {
  private:
   UserfaultfdReferences() = default;
 
-  absl::Status SetSlot(uint32_t slot, int fd) const;
   absl::Status AddBarrier(UniqueFd fd);
 
   UniqueFd ring_;

@@ -16,6 +16,7 @@
 #include "process/process_socket.h"
 #include "process/raw_syscall.h"
 #include "restore/init_protocol.h"
+#include "system/private_descriptors.h"
 #include "system/procfs.h"
 
 extern "C" const char flockfork_init_start[], flockfork_init_end[];
@@ -57,6 +58,7 @@ struct SpawnArguments {
   int program_fd = -1;
   int socket_fd = -1;
   int fuse_socket_fd = -1;
+  int exit_pipe_fd = -1;
   int64_t error = 0;
 };
 
@@ -66,8 +68,13 @@ __attribute__((no_sanitize("address", "thread"))) int ExecuteInit(void* opaque_a
   static const char* const kArgumentList[] = {"ff-init", nullptr};
   InvokeSyscall(SYS_dup2, arguments.socket_fd, init_protocol::kSocketFd);
   InvokeSyscall(SYS_dup2, arguments.fuse_socket_fd, init_protocol::kFuseSocketFd);
-  arguments.error = InvokeSyscall(SYS_execveat, arguments.program_fd, "", kArgumentList,
-                                  &kArgumentList[1], AT_EMPTY_PATH);
+  // The program may have the pipe's number, and init closes this one first.
+  const int64_t program_fd =
+      InvokeSyscall(SYS_dup2, arguments.program_fd, init_protocol::kReferenceRingFd);
+  InvokeSyscall(SYS_dup2, arguments.exit_pipe_fd, init_protocol::kExitPipeFd);
+  InvokeSyscall(SYS_fcntl, init_protocol::kExitPipeFd, F_SETFD, 0);
+  arguments.error =
+      InvokeSyscall(SYS_execveat, program_fd, "", kArgumentList, &kArgumentList[1], AT_EMPTY_PATH);
   return 1;
 }
 
@@ -86,9 +93,11 @@ absl::Status CloneNamespace::StartInit() {
   FF_ASSIGN_OR_RETURN(const UniqueFd program, CreateInitProgram());
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   FF_ASSIGN_OR_RETURN(SocketPair fuse_sockets, CreateProcessSocketPair());
+  FF_ASSIGN_OR_RETURN(const int exit_pipe_fd, GetProcessExitPipe());
   SpawnArguments arguments{.program_fd = program.Get(),
                            .socket_fd = sockets.remote.Get(),
-                           .fuse_socket_fd = fuse_sockets.remote.Get()};
+                           .fuse_socket_fd = fuse_sockets.remote.Get(),
+                           .exit_pipe_fd = exit_pipe_fd};
   std::vector<std::byte> stack(size_t{64} << 10);
 
   // The C library would leave the signals that it uses itself unblocked.
@@ -163,6 +172,10 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
     return absl::AbortedError("the clone was killed");
   }
   return EmptyProcess{.pid = pid, .syscall_address = static_cast<uint64_t>(report.result)};
+}
+
+absl::Status CloneNamespace::HoldFuseDevice(int fd) const {
+  return SendToProcess(fuse_socket_.Get(), "", 1, fd);
 }
 
 void CloneNamespace::Kill() const { KillProcess(init_pidfd_.Get()); }

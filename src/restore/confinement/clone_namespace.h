@@ -34,8 +34,8 @@ class CloneNamespace {
 
   // Becomes readable when the guest or init has exited.
   int GetSocket() const { return socket_.Get(); }
-  // The other end of init_protocol::kFuseSocketFd, for ServedFileSystem::Mount.
-  UniqueFd& GetFuseSocket() { return fuse_socket_; }
+  // Keeps `fd` open until init has killed the namespace.
+  absl::Status HoldFuseDevice(int fd) const;
   int GetInitPidfd() const { return init_pidfd_.Get(); }
   pid_t GetInitPid() const { return init_pid_; }
 

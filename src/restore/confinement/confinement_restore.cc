@@ -79,17 +79,19 @@ uint64_t PushFilter(const std::string& instructions, Restorer& restorer) {
 
 }  // namespace
 
-absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid, const std::string& socket_path) {
+absl::Status ConfinementRestorer::PrepareNamespaces(pid_t pid,
+                                                    const std::shared_ptr<ProcessView>& view,
+                                                    const std::string& socket_path) {
   const proto::Confinement& confinement = descriptor_.confinement();
   if ((confinement.namespace_flags() & CLONE_NEWNET) != 0) {
     FF_RETURN_IF_ERROR(StartOnWorker(
         descriptor_.uid(), std::bind_front(CreateNetworkNamespace, confinement.has_loopback()),
         network_namespace_));
   }
-  if (!confinement.mounts().empty()) {
-    MountRequest request{confinement.mounts(), GetHostCredentials(descriptor_), socket_path};
+  if (!view->plan.empty()) {
+    MountRequest request{view, GetHostCredentials(descriptor_), socket_path};
     FF_ASSIGN_OR_RETURN(request.mount_namespace, OpenProcFile(pid, "ns/mnt", O_RDONLY));
-    for (const proto::Mount& mount : confinement.mounts()) {
+    for (const proto::Mount& mount : descriptor_.mounts()) {
       if (mount.file_system_type() != "proc" || mount.options().empty()) continue;
       restorer_.GetProgram().AddCall("fsopen", SYS_fsopen, restorer_.PushString("proc"), 0);
       const int number = fd_table_.AllocateNumber();

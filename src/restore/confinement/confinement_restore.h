@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "checkpoint/blocking_worker.h"
+#include "files/view/process_view.h"
 #include "restore/fd_table.h"
 
 namespace flockfork {
@@ -22,7 +23,8 @@ class ConfinementRestorer {
       : descriptor_(descriptor), restorer_(restorer), fd_table_(fd_table) {}
 
   // Starts to create the mounts and the network namespace on other threads.
-  absl::Status PrepareNamespaces(pid_t pid, const std::string& socket_path);
+  absl::Status PrepareNamespaces(pid_t pid, const std::shared_ptr<ProcessView>& view,
+                                 const std::string& socket_path);
 
   // Follows every step that needs a capability in the daemon's user namespace, and the daemon's own
   // seccomp filter. Also installs the filters that all threads share. No filter has an effect until

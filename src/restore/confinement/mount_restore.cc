@@ -52,6 +52,7 @@ class MountRestorer {
     // A bind mount of the root directory would include the mounts that the next steps put there.
     FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::BindHostSource));
     FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::MaskOmittedHostMounts));
+    FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::MountPrivateSource));
     FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::CreateOwnSource));
     FF_RETURN_IF_ERROR(ApplyStep(&MountRestorer::AttachSource));
     FF_RETURN_IF_ERROR(AddContext(AttachSocket(), "mounting " + request_.socket_path));
@@ -59,16 +60,18 @@ class MountRestorer {
   }
 
  private:
-  struct PendingMount {
-    proto::Mount mount;
-    UniqueFd source;
-  };
-  using Step = absl::Status (MountRestorer::*)(const proto::Mount&, UniqueFd& source);
+  using Step = absl::Status (MountRestorer::*)(PlannedMount&, UniqueFd& source);
 
+  // A step drops its mount by returning Cancelled.
   absl::Status ApplyStep(Step step) {
-    for (auto& [path, entry] : mounts_) {
-      FF_RETURN_IF_ERROR(
-          AddContext((this->*step)(entry.mount, entry.source), "restoring the mount at " + path));
+    for (auto entry = plan_.begin(); entry != plan_.end();) {
+      const absl::Status status = (this->*step)(entry->second, sources_[entry->first]);
+      if (absl::IsCancelled(status) && entry->first != "/") {
+        entry = plan_.erase(entry);
+        continue;
+      }
+      FF_RETURN_IF_ERROR(AddContext(status, "restoring the mount at " + entry->first));
+      ++entry;
     }
     return absl::OkStatus();
   }
@@ -80,39 +83,49 @@ class MountRestorer {
   }
 
   void OpenHostSources() {
-    {
-      const ScopedFileCredentials guest_credentials(request_.credentials);
-      for (const proto::Mount& mount : request_.mounts) {
-        mounts_[mount.mount_point()] = {mount, OpenHostPath(mount)};
-      }
+    const ScopedFileCredentials guest_credentials(request_.credentials);
+    for (const auto& [path, entry] : plan_) {
+      if (entry.source != MountSource::kServed) sources_[path] = OpenHostPath(entry.mount);
     }
-    for (auto entry = mounts_.begin(); entry != mounts_.end();) {
-      auto& [mount, source] = entry->second;
-      const bool is_reachable = source.IsValid();
-      if (!is_reachable) source = OpenHostPath(mount);
-      if (!source.IsValid()) {
-        entry = mount.is_optional() ? mounts_.erase(entry) : std::next(entry);
-        continue;
-      }
-      if (mount.is_optional()) mount.set_is_directory(IsDirectory(source.Get()));
-      if (!IsPermittedSource(mount, source.Get(), is_reachable)) source.Reset();
-      ++entry;
+  }
+
+  // Returns an invalid descriptor if the clone may not have this host's path.
+  absl::StatusOr<UniqueFd> BindHostPath(PlannedMount& entry, UniqueFd source) const {
+    proto::Mount& mount = entry.mount;
+    const bool is_reachable = source.IsValid();
+    if (!is_reachable) source = OpenHostPath(mount);
+    if (!source.IsValid()) {
+      if (mount.is_optional() && entry.source == MountSource::kHost) return absl::CancelledError();
+      return source;
     }
+    if (mount.is_optional()) mount.set_is_directory(IsDirectory(source.Get()));
+    if (!IsPermittedSource(mount, source.Get(), is_reachable)) return UniqueFd();
+    entry.has_overlay &= mount.is_directory();
+    // Each other mount below a shared one has a source of its own.
+    if (entry.has_overlay ||
+        (entry.source == MountSource::kShared && mount.network_key() != kAutomountKey)) {
+      mount.set_is_recursive(false);
+    }
+    absl::StatusOr<UniqueFd> bind_mount =
+        CreateBindMount(source.Get(), mount.is_recursive(), mount.recursive_attributes(),
+                        mount.receives_mounts() ? MS_SLAVE : MS_PRIVATE);
+    // The kernel refuses to bind some mounts, such as an unbindable one.
+    if (absl::IsInvalidArgument(bind_mount.status())) return UniqueFd();
+    return bind_mount;
   }
 
   // A bind mount that omits a mount of this host would show the files below that one, which the
   // kernel lets no user do. Adds a placeholder for each.
-  absl::Status MaskOmittedHostMounts(const proto::Mount& mount, UniqueFd& source) {
-    if (!source.IsValid() || mount.host_path().empty()) return absl::OkStatus();
+  absl::Status MaskOmittedHostMounts(PlannedMount& enclosing, UniqueFd& source) {
+    if (!source.IsValid() || enclosing.source != MountSource::kHost) return absl::OkStatus();
+    const proto::Mount& mount = enclosing.mount;
     for (const MountEntry* entry : host_mounts_.ListMountsBelow(mount.host_path())) {
       if (mount.is_recursive() && !entry->is_unbindable) continue;
       const std::string path =
           RebasePath(entry->mount_point, mount.host_path(), mount.mount_point());
-      std::filesystem::path enclosing_path = path;
-      while (!mounts_.contains(enclosing_path)) enclosing_path = enclosing_path.parent_path();
-      if (enclosing_path != mount.mount_point()) continue;
+      if (FindPlannedMount(plan_, path) != &enclosing) continue;
       const auto root = OpenWithoutLinks(host_root_.Get(), entry->mount_point);
-      proto::Mount& placeholder = mounts_[path].mount;
+      proto::Mount& placeholder = plan_[path].mount;
       placeholder.set_mount_point(path);
       placeholder.set_is_optional(true);
       placeholder.set_is_directory(!root.ok() || IsDirectory(root->Get()));
@@ -120,23 +133,54 @@ class MountRestorer {
     return absl::OkStatus();
   }
 
-  absl::Status BindHostSource(const proto::Mount& mount, UniqueFd& source) {
-    if (mount.file_system_type() == "proc" && mount.options().empty()) {
-      FF_ASSIGN_OR_RETURN(source, OpenWithoutLinks(host_root_.Get(), "/proc"));
+  absl::Status BindHostSource(PlannedMount& entry, UniqueFd& source) {
+    if (entry.mount.file_system_type() == "proc" && entry.mount.options().empty()) {
+      FF_ASSIGN_OR_RETURN(const UniqueFd procfs, OpenWithoutLinks(host_root_.Get(), "/proc"));
+      FF_ASSIGN_OR_RETURN(source, CreateBindMount(procfs.Get(), /*is_recursive=*/false));
     }
-    if (!source.IsValid()) return absl::OkStatus();
-    // The kernel refuses to bind some mounts, such as an unbindable one. They count as missing.
-    absl::StatusOr<UniqueFd> bind_mount =
-        CreateBindMount(source.Get(), mount.is_recursive(), mount.recursive_attributes(),
-                        mount.receives_mounts() ? MS_SLAVE : MS_PRIVATE);
-    if (absl::IsInvalidArgument(bind_mount.status())) bind_mount = UniqueFd();
-    FF_ASSIGN_OR_RETURN(source, std::move(bind_mount));
+    if (entry.source == MountSource::kNew || entry.source == MountSource::kServed)
+      return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(source, BindHostPath(entry, std::move(source)));
+    if (source.IsValid()) return absl::OkStatus();
+    entry.has_overlay = false;
+    if (view_.served_mount.IsValid() && !IsSystemPath(entry.mount.host_path()))
+      entry.source = MountSource::kServed;
     return absl::OkStatus();
   }
 
-  absl::Status CreateOwnSource(const proto::Mount& mount, UniqueFd& source) {
+  // All served mounts are parts of one overlay.
+  absl::Status MountPrivateSource(PlannedMount& entry, UniqueFd& source) {
+    proto::Mount& mount = entry.mount;
+    if (entry.has_overlay) {
+      FF_ASSIGN_OR_RETURN(const UniqueFd overlay,
+                          MountOverlay(std::move(source), mount.mount_point()));
+      FF_ASSIGN_OR_RETURN(source, CreateBindMount(overlay.Get(), /*is_recursive=*/false));
+    }
+    if (entry.source != MountSource::kServed) return absl::OkStatus();
+    if (!served_root_.IsValid()) {
+      FF_ASSIGN_OR_RETURN(served_root_, MountOverlay(std::move(view_.served_mount), "/"));
+    }
+    const absl::StatusOr<UniqueFd> file =
+        OpenWithoutLinks(served_root_.Get(), mount.mount_point(), O_PATH | O_NOFOLLOW);
+    if (absl::IsNotFound(file.status()) || absl::IsPermissionDenied(file.status())) {
+      if (mount.is_optional()) mount.set_is_directory(true);  // For its placeholder.
+      return absl::OkStatus();
+    }
+    FF_RETURN_IF_ERROR(file.status());
+    mount.set_is_directory(IsDirectory(file->Get()));
+    FF_ASSIGN_OR_RETURN(source, CreateBindMount(file->Get(), /*is_recursive=*/false));
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& path) {
+    FF_ASSIGN_OR_RETURN(UniqueFd overlay, view_.layers.MountOverlay(std::move(lower), path));
+    tree_.AddOverlay(overlay.Get());
+    return overlay;
+  }
+
+  absl::Status CreateOwnSource(PlannedMount& entry, UniqueFd& source) {
     if (source.IsValid()) return absl::OkStatus();
-    FF_ASSIGN_OR_RETURN(source, CreateFileSystem(mount));
+    FF_ASSIGN_OR_RETURN(source, CreateFileSystem(entry.mount));
     return absl::OkStatus();
   }
 
@@ -150,7 +194,7 @@ class MountRestorer {
                                  /*attributes=*/0);
     }
     // A placeholder hides what the missing source would. It cannot be listed or opened, so that it
-    // does not pass for an empty directory or file. map/worker/task_file_log.cc relies on the mode.
+    // does not pass for an empty directory or file.
     google::protobuf::RepeatedPtrField<proto::CopiedFile> files;
     if (IsTemporaryDirectory(mount.mount_point())) {
       files.Add()->set_mode(S_IFDIR | 01777);
@@ -163,14 +207,22 @@ class MountRestorer {
 
   // A rename on a shared file system is detected. On any other, only an earlier clone of this host
   // could have made one, which is prevented.
-  absl::Status EnsureDirectoryIsUnmoved(const proto::Mount& mount) const {
+  absl::Status EnsureDirectoryIsUnmoved(const proto::Mount& mount,
+                                        const PlannedMount& enclosing) const {
     if (!mount.has_directory_identity()) return absl::OkStatus();
     const auto expected_path = std::filesystem::path(mount.mount_point()).parent_path();
     std::filesystem::path path = expected_path;
     while (path != "/" && absl::IsNotFound(tree_.OpenPath(path).status())) {
       path = path.parent_path();
     }
-    FF_ASSIGN_OR_RETURN(const UniqueFd directory, OpenMountPoint(path));
+    // An overlay has a file system ID of its own.
+    FF_ASSIGN_OR_RETURN(
+        const UniqueFd directory,
+        enclosing.has_overlay
+            ? OpenWithoutLinks(host_root_.Get(),
+                               RebasePath(path.native(), enclosing.mount.mount_point(),
+                                          enclosing.mount.host_path()))
+            : OpenMountPoint(path));
     const InodeMatch match = CompareInode(directory.Get(), mount.directory_identity());
     if (match == InodeMatch::kOtherFileSystem) return tree_.PinDirectory(path);
     if (match == InodeMatch::kSameInode && path == expected_path) return absl::OkStatus();
@@ -188,21 +240,31 @@ class MountRestorer {
     return tree_.OpenPath(path);
   }
 
-  absl::Status AttachSource(const proto::Mount& mount, UniqueFd& source) {
+  absl::Status AttachSource(PlannedMount& entry, UniqueFd& source) {
+    const proto::Mount& mount = entry.mount;
     const std::string& path = mount.mount_point();
     const bool is_placeholder = placeholder_paths_.contains(path);
     const uint64_t attributes = mount.attributes() | (is_placeholder ? MOUNT_ATTR_RDONLY : 0);
     if (path == "/") return tree_.AttachMount(std::move(source), path, -1, attributes);
-    FF_RETURN_IF_ERROR(EnsureDirectoryIsUnmoved(mount));
+    // A served mount shows nothing that a mount of the parent hides.
+    const PlannedMount& enclosing =
+        *FindPlannedMount(plan_, std::filesystem::path(path).parent_path());
+    const bool is_in_served_mount = enclosing.source == MountSource::kServed;
+    if (!is_in_served_mount) FF_RETURN_IF_ERROR(EnsureDirectoryIsUnmoved(mount, enclosing));
     absl::StatusOr<UniqueFd> mount_point = OpenMountPoint(path);
-    if (mount.is_optional() && !mount_point.ok()) return absl::OkStatus();
-    if (absl::IsNotFound(mount_point.status())) {
+    if (absl::IsNotFound(mount_point.status()) &&
+        (!mount.is_optional() || entry.creates_mount_point)) {
       mount_point = tree_.CreateMountPoint(path, mount.is_directory());
     }
+    const bool is_unreachable = absl::IsPermissionDenied(mount_point.status());
+    const bool is_unusable =
+        !mount_point.ok() || IsDirectory(mount_point->Get()) != mount.is_directory();
+    if ((mount.is_optional() && is_unusable) || (is_in_served_mount && is_unreachable))
+      return absl::CancelledError();
     FF_RETURN_IF_ERROR(mount_point.status());
     absl::Status status =
         tree_.AttachMount(std::move(source), path, mount_point->Get(), attributes);
-    return mount.is_optional() && absl::IsNotFound(status) ? absl::OkStatus() : status;
+    return mount.is_optional() && absl::IsNotFound(status) ? absl::CancelledError() : status;
   }
 
   absl::Status AttachSocket() {
@@ -224,10 +286,13 @@ class MountRestorer {
   }
 
   const MountRequest& request_;
+  ProcessView& view_ = *request_.view;
+  ViewPlan& plan_ = view_.plan;
   const UniqueFd host_root_{open("/", O_PATH | O_CLOEXEC)};
   const MountTable host_mounts_;
   MountTree tree_;
-  std::map<std::string, PendingMount> mounts_;  // By mount point.
+  std::map<std::string, UniqueFd> sources_;  // By mount point.
+  UniqueFd served_root_;
   std::set<std::string> placeholder_paths_;
 };
 

@@ -1,16 +1,18 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "files/view/process_view.h"
 #include "proto/descriptor.pb.h"
 
 namespace flockfork {
 
 struct MountRequest {
-  google::protobuf::RepeatedPtrField<proto::Mount> mounts;
+  std::shared_ptr<ProcessView> view;
   proto::Credentials credentials;
   std::string socket_path;  // The daemon's guest socket, which the clone gets too. Optional.
   UniqueFd mount_namespace;
@@ -18,7 +20,7 @@ struct MountRequest {
   std::map<std::string, UniqueFd> procfs_contexts;
 };
 
-// Rebuilds the parent's mounts from the paths of this host, and returns their root directory. The
+// Builds the mounts of the view's plan, and returns their root directory. The
 // calling thread stays in the clone's mount namespace, so it must exit afterwards. Can block on a
 // file system.
 absl::StatusOr<UniqueFd> RestoreMounts(const MountRequest& request);

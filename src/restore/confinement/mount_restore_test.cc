@@ -18,7 +18,7 @@
 namespace flockfork {
 namespace {
 
-// The hosts of a local pool share all files. These mounts come from a machine with other ones.
+// These mounts are paths that belong to each host, and come from a machine with other files there.
 class MountRestoreTest : public testing::Test {
  protected:
   // Runs `verify` in a new mount namespace, with the restored root as its working directory.
@@ -26,18 +26,20 @@ class MountRestoreTest : public testing::Test {
   void RunInRoot(
       const std::string& mounts_text, const std::function<void()>& verify,
       const std::function<void()>& mount_on_host = [] {}) const {
-    proto::Confinement confinement;
+    proto::Descriptor descriptor;
     ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(
         absl::StrFormat("mounts { mount_point: '/' host_path: '%s' is_directory: true } %s",
                         directory_.GetPath().native(), mounts_text),
-        &confinement));
+        &descriptor));
+    const auto view = std::make_shared<ProcessView>("");
+    for (const proto::Mount& mount : descriptor.mounts()) view->plan[mount.mount_point()] = {mount};
     const std::jthread thread([&] {
       ASSERT_EQ(unshare(CLONE_NEWNS), 0);
       ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
       current_path(directory_.GetPath());
       mount_on_host();
       const absl::StatusOr<UniqueFd> root = RestoreMounts(
-          {.mounts = confinement.mounts(),
+          {.view = view,
            .credentials = credentials_,
            .mount_namespace = UniqueFd(open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC))});
       ASSERT_EQ(root.status(), absl::OkStatus());

@@ -29,14 +29,6 @@ absl::Status SetAttributes(int mount_fd, unsigned flags, mount_attr attributes) 
   return absl::OkStatus();
 }
 
-absl::Status MoveMount(int mount_fd, int directory_fd, const char* path = "") {
-  if (move_mount(mount_fd, "", directory_fd, path,
-                 MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) != 0) {
-    return MakeErrnoError("move_mount failed");
-  }
-  return absl::OkStatus();
-}
-
 // Returns the mode bits of each permission that the guest lacks, which an ACL can cause too.
 mode_t GetDeniedModeBits(int directory_fd, const proto::Credentials& credentials) {
   const ScopedFileCredentials guest_credentials(credentials);
@@ -52,14 +44,8 @@ mode_t GetDeniedModeBits(int directory_fd, const proto::Credentials& credentials
 
 bool CreateNode(int directory_fd, const char* name, const proto::CopiedFile& file) {
   if (S_ISDIR(file.mode())) return mkdirat(directory_fd, name, 0) == 0;
-  if (S_ISLNK(file.mode())) return symlinkat(file.contents().c_str(), directory_fd, name) == 0;
-  if (!S_ISREG(file.mode())) return mknodat(directory_fd, name, file.mode(), file.device()) == 0;
-  const UniqueFd fd(openat(directory_fd, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0));
-  const std::string& contents = file.contents();
-  if (!fd.IsValid()) return false;
-  if (contents.empty()) return ftruncate(fd.Get(), static_cast<off_t>(file.omitted_bytes())) == 0;
-  errno = ENOSPC;  // For a short write.
-  return write(fd.Get(), contents.data(), contents.size()) == std::ssize(contents);
+  if (S_ISLNK(file.mode())) return symlinkat(file.link_target().c_str(), directory_fd, name) == 0;
+  return mknodat(directory_fd, name, file.mode(), file.device()) == 0;
 }
 
 absl::Status CreateFile(int root_fd, const std::filesystem::path& path,
@@ -108,6 +94,8 @@ absl::StatusOr<UniqueFd> MountTree::CreateTmpfs(
   return CreateBindMount(file.Get(), /*is_recursive=*/false);
 }
 
+void MountTree::AddOverlay(int root_fd) { own_devices_.insert(GetDevice(root_fd)); }
+
 absl::StatusOr<UniqueFd> MountTree::OpenPath(const std::string& path) const {
   return OpenWithoutLinks(root_.Get(), path);
 }
@@ -122,7 +110,7 @@ absl::StatusOr<UniqueFd> MountTree::CreateMountPoint(const std::filesystem::path
         FF_ASSIGN_OR_RETURN(current, ReplaceWithTmpfs(prefix, current.Get()));
       }
       proto::CopiedFile file;
-      file.set_mode(is_directory || prefix / name != path ? S_IFDIR | kSearchOnlyMode : S_IFREG);
+      file.set_mode(is_directory || prefix / name != path ? S_IFDIR | kSearchOnlyMode : S_IFSOCK);
       FF_RETURN_IF_ERROR(CreateFile(current.Get(), name, file));
     }
     FF_ASSIGN_OR_RETURN(current, OpenWithoutLinks(current.Get(), name));
@@ -158,7 +146,7 @@ absl::StatusOr<UniqueFd> MountTree::ReplaceWithTmpfs(const std::string& path, in
     if (S_ISLNK(status.st_mode)) {
       file.set_mode(S_IFLNK);
       file.set_uid(status.st_uid);
-      file.set_contents(ReadLinkTarget(entry->Get()));
+      file.set_link_target(ReadLinkTarget(entry->Get()));
       continue;
     }
     file.set_mode(S_ISDIR(status.st_mode) ? S_IFDIR : S_IFSOCK);

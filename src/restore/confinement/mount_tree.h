@@ -29,6 +29,9 @@ class MountTree {
       const google::protobuf::RepeatedPtrField<proto::CopiedFile>& files,
       const std::vector<std::string>& options = {});
 
+  // Allows CreateMountPoint to create entries in that overlay.
+  void AddOverlay(int root_fd);
+
   // Returns NotFound if the tree lacks `path`.
   absl::StatusOr<UniqueFd> OpenPath(const std::string& path) const;
   // Creates `path` and its missing ancestors.

@@ -1,0 +1,142 @@
+#include "cluster/files/file_service.h"
+
+#include "config/daemon_config.h"
+#include "files/generation_files.h"
+#include "proto/file_service.grpc.pb.h"
+#include "results/data_directory.h"
+#include "rpc/channel_pool.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+// A holder gets its blocks from the holders before it.
+constexpr Duration kBlockArrivalTimeout = 3s;
+
+class PoolFilePeers final : public FilePeers {
+ public:
+  explicit PoolFilePeers(ChannelPool& channels) : channels_(channels) {}
+
+  absl::StatusOr<proto::FileReply> AnswerQueries(const Call& call,
+                                                 const proto::FileRequest& request) override {
+    return CallHost(call, &Stub::AnswerQueries, request);
+  }
+  absl::StatusOr<proto::AnswerLogReply> ReadAnswerLog(
+      const Call& call, const proto::AnswerLogRequest& request) override {
+    return CallHost(call, &Stub::ReadAnswerLog, request);
+  }
+  absl::StatusOr<proto::CachedBlocksReply> ReadCachedBlocks(
+      const Call& call, const proto::CachedBlocksRequest& request) override {
+    return CallHost(call, &Stub::ReadCachedBlocks, request);
+  }
+
+ private:
+  using Stub = proto::Files::Stub;
+
+  template <typename Request, typename Reply>
+  absl::StatusOr<Reply> CallHost(const Call& call,
+                                 grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                              Reply*),
+                                 const Request& request) {
+    if (call.stop_token.stop_requested()) return absl::CancelledError();
+    grpc::ClientContext context;
+    SetDeadline(context, call.deadline);
+    const std::stop_callback cancel_call(call.stop_token, [&] { context.TryCancel(); });
+    Stub stub(channels_.GetChannel(call.host));
+    Reply reply;
+    FF_RETURN_IF_ERROR(FromGrpcStatus((stub.*method)(&context, request, &reply)));
+    return reply;
+  }
+
+  ChannelPool& channels_;
+};
+
+}  // namespace
+
+class FileService::Server final : public proto::Files::Service {
+ public:
+  Server(const DaemonConfig& config, const proto::HostReference& this_host,
+         const DataDirectory& data_directory, ChannelPool& channels)
+      : this_host_(this_host),
+        source_timeout_(config.source_timeout),
+        view_host_{data_directory.GetTemporaryDirectory(), config.runtime_directory,
+                   config.files.host_paths, config.files.serves_all_mounts},
+        peers_(channels),
+        cache_(data_directory.GetTemporaryDirectory() / "blocks", config.files.cache_limit_bytes,
+               std::bind_front(&DataDirectory::GetAvailableBytes, &data_directory)) {}
+
+  std::shared_ptr<GenerationFiles> OpenGeneration(const proto::GenerationSpec& spec,
+                                                  const proto::Descriptor& descriptor,
+                                                  std::shared_ptr<const FileRoots> roots) {
+    auto files = std::make_shared<GenerationFiles>(
+        FileClient::Options{peers_, cache_, this_host_, spec.generation_id(), spec.owner_uid(),
+                            source_timeout_},
+        view_host_, descriptor, std::move(roots));
+    const absl::MutexLock lock(&mutex_);
+    absl::erase_if(generations_, [](const auto& entry) { return entry.second.expired(); });
+    generations_[spec.generation_id()] = files;
+    return files;
+  }
+
+  grpc::Status AnswerQueries(grpc::ServerContext* /*context*/, const proto::FileRequest* request,
+                             proto::FileReply* reply) override {
+    const auto files = FindGeneration(request->generation_id());
+    if (files.ok()) *reply = (*files)->AnswerQueries(*request);
+    return ToGrpcStatus(files.status());
+  }
+
+  grpc::Status ReadAnswerLog(grpc::ServerContext* /*context*/,
+                             const proto::AnswerLogRequest* request,
+                             proto::AnswerLogReply* reply) override {
+    const auto files = FindGeneration(request->generation_id());
+    if (files.ok()) *reply = (*files)->ReadAnswerLog(request->first_index());
+    return ToGrpcStatus(files.status());
+  }
+
+  // Needs no generation, so a host stays a holder after its clone has ended.
+  grpc::Status ReadCachedBlocks(grpc::ServerContext* /*context*/,
+                                const proto::CachedBlocksRequest* request,
+                                proto::CachedBlocksReply* reply) override {
+    const TimePoint deadline = Clock::now() + kBlockArrivalTimeout;
+    for (const std::string& digest : request->digests()) {
+      cache_.WaitForBlock(request->owner_uid(), digest, deadline);
+      std::optional<std::string> block = cache_.ReadBlock(request->owner_uid(), digest);
+      if (!block.has_value()) return {grpc::StatusCode::NOT_FOUND, "the block is not cached"};
+      reply->add_blocks(*std::move(block));
+    }
+    return grpc::Status::OK;
+  }
+
+ private:
+  absl::StatusOr<std::shared_ptr<GenerationFiles>> FindGeneration(const std::string& id) {
+    const absl::MutexLock lock(&mutex_);
+    const auto entry = generations_.find(id);
+    if (auto files = entry != generations_.end() ? entry->second.lock() : nullptr) return files;
+    return absl::UnavailableError("it has left the fork");
+  }
+
+  const proto::HostReference& this_host_;
+  const Duration source_timeout_;
+  const ViewHost view_host_;
+  PoolFilePeers peers_;
+  BlockCache cache_;
+  absl::Mutex mutex_;
+  absl::flat_hash_map<std::string, std::weak_ptr<GenerationFiles>> generations_
+      ABSL_GUARDED_BY(mutex_);
+};
+
+FileService::FileService(const DaemonConfig& config, const proto::HostReference& this_host,
+                         const DataDirectory& data_directory, ChannelPool& channels)
+    : server_(std::make_unique<Server>(config, this_host, data_directory, channels)) {}
+
+FileService::~FileService() = default;
+
+std::shared_ptr<GenerationFiles> FileService::OpenGeneration(
+    const proto::GenerationSpec& spec, const proto::Descriptor& descriptor,
+    std::shared_ptr<const FileRoots> roots) {
+  return server_->OpenGeneration(spec, descriptor, std::move(roots));
+}
+
+grpc::Service& FileService::GetRpcService() { return *server_; }
+
+}  // namespace flockfork

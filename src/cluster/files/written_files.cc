@@ -1,0 +1,96 @@
+#include "cluster/files/written_files.h"
+
+#include <absl/strings/escaping.h>
+#include <archive.h>
+#include <archive_entry.h>
+
+#include "base/file_io.h"
+#include "cluster/file_guard/file_output_policy.h"
+#include "process/mounts.h"
+#include "results/clone_log.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kArchiveBufferBytes = size_t{1} << 20;
+
+class ArchiveWriter {
+ public:
+  explicit ArchiveWriter(const DataDirectory& directory) : directory_(directory) {}
+
+  absl::Status AddEntry(const PrivateLayers::Entry& entry) {
+    if (!file_.has_value()) {
+      FF_ASSIGN_OR_RETURN(file_, directory_.CreateFile());
+      archive_write_set_format_gnutar(archive_.get());
+      FF_RETURN_IF_ERROR(CheckResult(archive_write_open_fd(archive_.get(), file_->GetFd())));
+    }
+    const bool is_link = S_ISLNK(entry.status.st_mode);
+    FF_ASSIGN_OR_RETURN(const UniqueFd source,
+                        OpenWithoutLinks(entry.directory_fd, entry.name,
+                                         is_link ? O_PATH | O_NOFOLLOW : O_RDONLY | O_NONBLOCK));
+    const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> header(archive_entry_new(),
+                                                                               archive_entry_free);
+    archive_entry_copy_stat(header.get(), &entry.status);
+    archive_entry_copy_pathname(header.get(), entry.path.c_str() + 1);
+    if (is_link) archive_entry_copy_symlink(header.get(), ReadLinkTarget(source.Get()).c_str());
+    FF_RETURN_IF_ERROR(CheckResult(archive_write_header(archive_.get(), header.get())));
+    return is_link ? absl::OkStatus() : CopyContents(source.Get(), entry.status.st_size);
+  }
+
+  absl::Status PublishArchive(const std::string& fork_id, const std::string& file_name) {
+    FF_RETURN_IF_ERROR(CheckResult(archive_write_close(archive_.get())));
+    if (fsync(file_->GetFd()) != 0) return MakeErrnoError("fsync failed");
+    FF_RETURN_IF_ERROR(directory_.PublishFile(*file_, fork_id, file_name));
+    return directory_.SyncNames(fork_id);
+  }
+
+ private:
+  absl::Status CheckResult(int64_t result) const {
+    if (result >= ARCHIVE_WARN) return absl::OkStatus();
+    return absl::ErrnoToStatus(archive_errno(archive_.get()), archive_error_string(archive_.get()));
+  }
+
+  absl::Status CopyContents(int fd, uint64_t size_bytes) {
+    std::vector<std::byte> buffer(std::min(size_bytes, kArchiveBufferBytes));
+    for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
+      FF_ASSIGN_OR_RETURN(const size_t read_bytes, ReadFullyAt(fd, offset, buffer));
+      FF_RETURN_IF_ERROR(directory_.WriteWithinLimit(read_bytes, [&] {
+        return CheckResult(archive_write_data(archive_.get(), buffer.data(), read_bytes));
+      }));
+    }
+    return absl::OkStatus();
+  }
+
+  const DataDirectory& directory_;
+  std::optional<TemporaryFile> file_;
+  const std::unique_ptr<archive, decltype(&archive_write_free)> archive_{archive_write_new(),
+                                                                         archive_write_free};
+};
+
+}  // namespace
+
+absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
+                                                const DataDirectory& directory,
+                                                const std::string& fork_id, uint32_t clone_id,
+                                                uint32_t attempt) {
+  ArchiveWriter writer(directory);
+  std::string first_path;
+  size_t file_count = 0;
+  FF_RETURN_IF_ERROR(layers.VisitEntries([&](const PrivateLayers::Entry& entry) {
+    if ((!S_ISREG(entry.status.st_mode) && !S_ISLNK(entry.status.st_mode)) ||
+        IsNonOutputPath(entry.path)) {
+      return absl::OkStatus();
+    }
+    if (file_count++ == 0) first_path = entry.path;
+    return AddContext(writer.AddEntry(entry), absl::CHexEscape(entry.path));
+  }));
+  if (file_count == 0) return "";
+  FF_RETURN_IF_ERROR(writer.PublishArchive(fork_id, GetArchiveFileName(clone_id, attempt)));
+  return absl::StrFormat(
+      "[flockfork: the clone has written %d file%s on file systems that its host does not share, "
+      "such as %s; get "
+      "a tar archive with `flockfork logs %s %d --files`]\n",
+      file_count, file_count == 1 ? "" : "s", absl::CHexEscape(first_path), fork_id, clone_id);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,18 @@
+// Keeps what a clone has written to served paths, which would otherwise end with it.
+#pragma once
+
+#include <string>
+
+#include "files/view/private_layers.h"
+#include "results/data_directory.h"
+
+namespace flockfork {
+
+// Stores the regular files and symbolic links of `layers` as a tar archive beside the attempt's
+// log, without the caches of runtimes. Returns a line for that log, which is empty without files.
+absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
+                                                const DataDirectory& directory,
+                                                const std::string& fork_id, uint32_t clone_id,
+                                                uint32_t attempt);
+
+}  // namespace flockfork

@@ -1,0 +1,183 @@
+#include "files/reader/file_description.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <sys/sysmacros.h>
+#include <sys/xattr.h>
+
+#include "checkpoint/files/file_writers.h"
+#include "checkpoint/files/rename_watch.h"
+#include "process/kernel_time.h"
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kFileSystemIdIndex = 3;
+constexpr uint32_t kUnmappedId = UINT32_MAX - 1;
+constexpr int kNameFlags = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW;
+
+int64_t GetNanoseconds(const statx_timestamp& time) {
+  return ToNanoseconds(timespec{time.tv_sec, time.tv_nsec});
+}
+
+// `map_text` is that of /proc/PID/uid_map or gid_map.
+uint32_t MapToHostId(uint32_t id, const std::string& map_text) {
+  const std::vector<absl::string_view> words = SplitWords(map_text);
+  for (size_t index = 0; index + 2 < words.size(); index += 3) {
+    const uint64_t offset = id - ParseNumber(words[index]);
+    if (offset < ParseNumber(words[index + 2])) return ParseNumber(words[index + 1]) + offset;
+  }
+  return kUnmappedId;
+}
+
+// Returns an access ACL that gives `uid` the bits `permissions`, and others those of `mode`.
+std::string EncodeAcl(mode_t mode, uid_t uid, uint16_t permissions) {
+  const auto get_bits = [mode](int shift) { return static_cast<uint16_t>(mode >> shift & 7); };
+  const struct {
+    posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
+    posix_acl_xattr_entry entries[5];
+  } acl{.entries = {{ACL_USER_OBJ, get_bits(6), 0},
+                    {ACL_USER, permissions, uid},
+                    {ACL_GROUP_OBJ, get_bits(3), 0},
+                    {ACL_MASK, static_cast<uint16_t>(get_bits(3) | permissions), 0},
+                    {ACL_OTHER, get_bits(0), 0}}};
+  return {reinterpret_cast<const char*>(&acl), sizeof acl};
+}
+
+void AddExtendedAttribute(std::string name, std::string value, proto::FileAttributes& attributes) {
+  proto::FileAttributes::ExtendedAttribute& attribute = *attributes.add_extended_attributes();
+  attribute.set_name(std::move(name));
+  attribute.set_value(std::move(value));
+}
+
+void ReadUserAttributes(int directory_fd, const char* name, proto::FileAttributes& attributes) {
+  const char* const path = *name == '\0' ? "." : name;
+  char buffer[XATTR_SIZE_MAX];
+  const ssize_t list_bytes =
+      fchdir(directory_fd) == 0 ? llistxattr(path, buffer, sizeof buffer) : 0;
+  const std::string names(buffer, std::max<ssize_t>(list_bytes, 0));
+  for (const absl::string_view attribute_name : absl::StrSplit(names, '\0')) {
+    if (!absl::StartsWith(attribute_name, "user.")) continue;
+    const ssize_t size_bytes = lgetxattr(path, attribute_name.data(), buffer, sizeof buffer);
+    if (size_bytes < 0 && errno != EACCES) continue;  // A clone's kernel denies the value too.
+    AddExtendedAttribute(std::string(attribute_name),
+                         std::string(buffer, std::max<ssize_t>(size_bytes, 0)), attributes);
+  }
+}
+
+}  // namespace
+
+// No server is asked for the birth time, because fuse-overlayfs never answers that request.
+bool ReadFileStatus(int directory_fd, const char* name, int sync_flag, struct statx& status) {
+  constexpr int kFlags = kNameFlags | AT_NO_AUTOMOUNT;
+  return (sync_flag == AT_STATX_DONT_SYNC ||
+          statx(directory_fd, name, kFlags | sync_flag, STATX_BASIC_STATS, &status) == 0) &&
+         statx(directory_fd, name, kFlags | AT_STATX_DONT_SYNC, STATX_BASIC_STATS | STATX_BTIME,
+               &status) == 0;
+}
+
+proto::InodeVersion GetInodeVersion(const struct statx& status) {
+  proto::InodeVersion version;
+  version.set_device(makedev(status.stx_dev_major, status.stx_dev_minor));
+  version.set_inode(status.stx_ino);
+  version.set_size_bytes(status.stx_size);
+  version.set_modification_time_ns(GetNanoseconds(status.stx_mtime));
+  version.set_change_time_ns(GetNanoseconds(status.stx_ctime));
+  if ((status.stx_mask & STATX_BTIME) != 0) {
+    version.set_birth_time_ns(GetNanoseconds(status.stx_btime));
+  }
+  return version;
+}
+
+bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
+                                 proto::FileAttributes& attributes) const {
+  struct statx status {};
+  const auto read_status = [&](int sync_flag) {
+    return ReadFileStatus(directory_fd, name.c_str(), sync_flag, status);
+  };
+  // The listing of a directory must not wait for the servers of the mounts in it. The root of a
+  // FUSE mount has no permission bits until its server has been asked.
+  if (!read_status(AT_STATX_DONT_SYNC)) return false;
+  const bool is_mounted_directory =
+      S_ISDIR(status.stx_mode) && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  const bool asks_server = !is_mounted_directory || (status.stx_mode & ACCESSPERMS) == 0;
+  if (asks_server && !read_status(AT_STATX_FORCE_SYNC)) return false;
+
+  *attributes.mutable_version() = GetInodeVersion(status);
+  attributes.set_mode(status.stx_mode);
+  const proto::UserNamespace& maps = setup_.user_namespace();
+  const bool has_maps = setup_.has_user_namespace();
+  attributes.set_uid(has_maps ? MapToHostId(status.stx_uid, maps.uid_map()) : status.stx_uid);
+  attributes.set_gid(has_maps ? MapToHostId(status.stx_gid, maps.gid_map()) : status.stx_gid);
+  attributes.set_link_count(status.stx_nlink);
+  attributes.set_sector_count(status.stx_blocks);
+  attributes.set_special_device(makedev(status.stx_rdev_major, status.stx_rdev_minor));
+  attributes.set_access_time_ns(GetNanoseconds(status.stx_atime));
+  if (S_ISLNK(status.stx_mode)) {
+    char target[PATH_MAX];
+    const ssize_t length = readlinkat(directory_fd, name.c_str(), target, sizeof target);
+    // The change time must not be older than the target.
+    if (length < 0 || !read_status(AT_STATX_FORCE_SYNC)) return false;
+    attributes.set_link_target(target, length);
+    *attributes.mutable_version() = GetInodeVersion(status);
+  } else if (asks_server) {
+    DescribeAccess(directory_fd, name.c_str(), attributes);
+    ReadUserAttributes(directory_fd, name.c_str(), attributes);
+  }
+  if (!is_mounted_directory) DescribeChange(directory_fd, name.c_str(), attributes);
+  return true;
+}
+
+// ACLs, file servers and groups without a mapping can all differ from what the mode says.
+void FileDescriber::DescribeAccess(int directory_fd, const char* name,
+                                   proto::FileAttributes& attributes) const {
+  const proto::Credentials& credentials = setup_.credentials();
+  const uid_t uid = credentials.user_ids(kFileSystemIdIndex);
+  const bool is_member =
+      attributes.gid() == credentials.group_ids(kFileSystemIdIndex) ||
+      std::ranges::count(credentials.supplementary_groups(), attributes.gid()) > 0;
+  const uint16_t mode_permissions = attributes.mode() >> (is_member ? 3 : 0) & 7;
+  // The kernel consults no ACL for the owner, and capabilities override it.
+  const bool needs_acl = uid != attributes.uid() && uid != 0;
+  uint16_t permissions = 0;
+  for (const int permission : {R_OK, W_OK, X_OK}) {
+    if (permission != R_OK && !needs_acl) break;
+    if (faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) == 0) {
+      permissions |= permission;
+    } else if (errno != EACCES) {
+      permissions |= mode_permissions & permission;
+    }
+  }
+  attributes.set_is_readable((permissions & R_OK) != 0);
+  if (!needs_acl || permissions == mode_permissions) return;
+  AddExtendedAttribute("system.posix_acl_access", EncodeAcl(attributes.mode(), uid, permissions),
+                       attributes);
+}
+
+void FileDescriber::DescribeChange(int directory_fd, const char* name,
+                                   proto::FileAttributes& attributes) const {
+  const proto::InodeVersion& version = attributes.version();
+  int64_t fork_time_ns = setup_.fork_time_ns();
+  if (version.change_time_ns() % kNanosecondsPerSecond == 0) {
+    fork_time_ns -= fork_time_ns % kNanosecondsPerSecond;
+  }
+  if (version.change_time_ns() < fork_time_ns) return;
+  // The builder of a file system image chooses its timestamps.
+  const UniqueFd file(openat(directory_fd, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (GetFileSystemKind(file.Get()) == FileSystemKind::kImmutable) return;
+  if (!S_ISDIR(attributes.mode()) || version.birth_time_ns() >= fork_time_ns) {
+    attributes.set_has_changed(true);
+    return;
+  }
+  // A change of the entries sets both timestamps, and a rename only one. The daemon knows better
+  // where it watches the file system.
+  attributes.set_has_changed(version.change_time_ns() != version.modification_time_ns());
+  attributes.set_handle(GetFileHandle(file.Get(), ""));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string>
+
+#include "proto/files.pb.h"
+
+namespace flockfork {
+
+// statx(2) for the fields of a description. It follows no link, and `name` can be empty.
+bool ReadFileStatus(int directory_fd, const char* name, int sync_flag, struct statx& status);
+
+proto::InodeVersion GetInodeVersion(const struct statx& status);
+
+// Describes files so that a clone's kernel grants the access that the calling process has.
+class FileDescriber {
+ public:
+  explicit FileDescriber(proto::FileReaderSetup setup) : setup_(std::move(setup)) {}
+
+  // An empty `name` stands for `directory_fd` itself. Returns false and sets errno on failure.
+  // Changes the working directory.
+  bool DescribeFile(int directory_fd, const std::string& name,
+                    proto::FileAttributes& attributes) const;
+
+ private:
+  void DescribeAccess(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
+  void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
+
+  const proto::FileReaderSetup setup_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,205 @@
+#include "files/reader/file_reader.h"
+
+#include <dirent.h>
+#include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+
+#include <filesystem>
+
+#include "base/file_io.h"
+#include "checkpoint/files/file_writers.h"
+#include "files/file_lookup.h"
+#include "process/mounts.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxDescribedEntryCount = 512;
+constexpr size_t kMaxIndexBytes = size_t{256} << 10;
+constexpr size_t kMaxListingBytes = size_t{48} << 20;
+constexpr size_t kEntryOverheadBytes = 16;
+
+bool IsDenial(int error_number) { return error_number == EACCES || error_number == EPERM; }
+
+// For a path that an earlier answer has shown to exist.
+absl::Status MakeOpenError(const std::string& path) {
+  const bool is_gone = errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == ESTALE;
+  return is_gone ? MakeChangedFileError(path) : MakeErrnoError("cannot read %s", path);
+}
+
+// Their contents depend on the reading process, which is not the parent.
+bool IsKernelFileSystem(int fd) {
+  const int64_t type = GetFileSystemType(fd);
+  return type == PROC_SUPER_MAGIC || type == SYSFS_MAGIC;
+}
+
+absl::Status CheckFileVersion(int fd, const proto::FileQuery& query) {
+  struct statx status {};
+  if (!ReadFileStatus(fd, "", AT_STATX_FORCE_SYNC, status)) {
+    return MakeOpenError(query.path());
+  }
+  const proto::InodeVersion actual = GetInodeVersion(status);
+  const proto::InodeVersion& expected = query.expected_version();
+  const bool is_unchanged = S_ISREG(status.stx_mode) && actual.inode() == expected.inode() &&
+                            actual.size_bytes() == expected.size_bytes() &&
+                            actual.modification_time_ns() == expected.modification_time_ns() &&
+                            actual.change_time_ns() == expected.change_time_ns();
+  return is_unchanged ? absl::OkStatus() : MakeChangedFileError(query.path());
+}
+
+}  // namespace
+
+UniqueFd FileReader::OpenPath(const std::string& path, uint64_t flags) const {
+  const auto base = std::find_if(directories_.rbegin(), directories_.rend(),
+                                 [&](const auto& entry) { return IsWithin(path, entry.first); });
+  FF_CHECK(base != directories_.rend());
+  const open_how how{.flags = flags | O_CLOEXEC, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+  return UniqueFd(
+      static_cast<int>(syscall(SYS_openat2, base->second.Get(),
+                               RebasePath(path, base->first, ".").c_str(), &how, sizeof how)));
+}
+
+// The directories of the fork instant keep their paths, whatever has been renamed since.
+bool FileReader::DescribeEntry(int directory_fd, const std::string& path,
+                               proto::FileAttributes& attributes) const {
+  const auto directory = directories_.find(path);
+  if (directory == directories_.end()) {
+    return describer_.DescribeFile(directory_fd, path.substr(path.rfind('/') + 1), attributes);
+  }
+  if (!describer_.DescribeFile(directory->second.Get(), "", attributes)) return false;
+  attributes.set_has_changed(false);
+  attributes.clear_handle();
+  return true;
+}
+
+absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint64_t flags,
+                                                   const proto::FileQuery& query) const {
+  UniqueFd directory = OpenPath(path, flags | O_DIRECTORY);
+  if (!directory.IsValid() && IsDenial(errno)) return directory;
+  struct statx status {};
+  if (!directory.IsValid() || !ReadFileStatus(directory.Get(), "", AT_STATX_SYNC_AS_STAT, status)) {
+    return MakeOpenError(query.path());
+  }
+  if (IsKernelFileSystem(directory.Get())) return UniqueFd();
+  const proto::InodeVersion actual = GetInodeVersion(status);
+  const proto::InodeVersion& expected = query.expected_version();
+  // The open triggers autofs, and overlayfs can renumber a directory.
+  const bool is_same =
+      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+      (actual.birth_time_ns() == expected.birth_time_ns() &&
+       (actual.inode() == expected.inode() ||
+        (GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC &&
+         (actual.birth_time_ns() != 0 || actual.change_time_ns() == expected.change_time_ns()))));
+  if (!is_same || status.stx_nlink == 0) return MakeChangedFileError(query.path());
+  return directory;
+}
+
+absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
+                                        proto::FileAnswer& answer) const {
+  UniqueFd directory;
+  if (!directories_.contains(query.path())) {
+    FF_ASSIGN_OR_RETURN(
+        directory, OpenDirectory(std::filesystem::path(query.path()).parent_path(), O_PATH, query));
+    answer.set_error_number(directory.IsValid() ? 0 : EACCES);
+    if (!directory.IsValid()) return absl::OkStatus();
+  }
+  if (DescribeEntry(directory.Get(), query.path(), *answer.mutable_attributes())) {
+    return absl::OkStatus();
+  }
+  if (errno != ENOENT && errno != ENAMETOOLONG && !IsDenial(errno)) {
+    return MakeOpenError(query.path());
+  }
+  answer.set_error_number(errno);
+  answer.clear_attributes();
+  return absl::OkStatus();
+}
+
+absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
+                                     proto::FileAnswer& answer) const {
+  FF_ASSIGN_OR_RETURN(UniqueFd fd, OpenDirectory(query.path(), O_RDONLY, query));
+  answer.set_error_number(fd.IsValid() ? 0 : EACCES);
+  if (!fd.IsValid()) return absl::OkStatus();
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(fdopendir(fd.Release()), closedir);
+  if (directory == nullptr) return MakeOpenError(query.path());
+
+  std::map<std::string, std::pair<uint32_t, uint64_t>> types_and_inodes;
+  for (const auto& [path, directory_fd] : directories_) {
+    const std::filesystem::path held_path = path;
+    if (path == "/" || held_path.parent_path() != query.path()) continue;
+    struct stat status {};
+    fstat(directory_fd.Get(), &status);
+    types_and_inodes[held_path.filename()] = {DT_DIR, status.st_ino};
+  }
+  size_t size_bytes = 0;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the stream is not shared.
+  for (const dirent* entry = nullptr; errno = 0, (entry = readdir(directory.get())) != nullptr;) {
+    const std::string name = entry->d_name;
+    if (name != "." && name != "..")
+      types_and_inodes.try_emplace(name, entry->d_type, entry->d_ino);
+    size_bytes += name.size() + kEntryOverheadBytes;
+    if (query.kind() == proto::FileQuery::INDEX && size_bytes > kMaxIndexBytes) {
+      answer.set_error_number(EOVERFLOW);
+      return absl::OkStatus();
+    }
+    if (size_bytes > kMaxListingBytes) {
+      return absl::OutOfRangeError(absl::StrFormat(
+          "the listing of the served directory %s exceeds %d MiB; put it on a file system that the "
+          "hosts share",
+          query.path(), kMaxListingBytes >> 20));
+    }
+  }
+  if (errno != 0) return MakeOpenError(query.path());
+
+  const int directory_fd = dirfd(directory.get());
+  // autofs and many file servers find names that they do not list.
+  answer.set_is_exhaustive(GetFileSystemKind(directory_fd) != FileSystemKind::kOther &&
+                           faccessat(directory_fd, ".", X_OK, AT_EACCESS) == 0);
+  for (const auto& [name, type_and_inode] : types_and_inodes) {
+    proto::FileAnswer::Entry& entry = *answer.add_entries();
+    entry.set_name(name);
+    entry.set_type(type_and_inode.first);
+    entry.set_inode(type_and_inode.second);
+    if (types_and_inodes.size() <= kMaxDescribedEntryCount &&
+        !DescribeEntry(directory_fd, JoinPath(query.path(), name), *entry.mutable_attributes())) {
+      entry.clear_attributes();
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileReader::ReadBlock(const proto::FileQuery& query, proto::FileResult& result) const {
+  if (query.has_changed()) return MakeChangedFileError(query.path());
+  // The path may lead to a FIFO or a terminal by now.
+  const UniqueFd file = OpenPath(query.path(), O_RDONLY | O_NONBLOCK | O_NOCTTY);
+  if (!file.IsValid() && !IsDenial(errno)) return MakeOpenError(query.path());
+  if (!file.IsValid() || IsKernelFileSystem(file.Get())) {
+    result.mutable_answer()->set_error_number(EACCES);
+    const UniqueFd path_fd = OpenPath(query.path(), O_PATH);
+    return path_fd.IsValid() ? CheckFileVersion(path_fd.Get(), query)
+                             : MakeChangedFileError(query.path());
+  }
+  const uint64_t size_bytes = query.expected_version().size_bytes();
+  const uint64_t offset = std::min(query.block_index() * kFileBlockBytes, size_bytes);
+  std::string& data = *result.mutable_data();
+  data.resize(std::min(kFileBlockBytes, size_bytes - offset));
+  const auto read_bytes = ReadFullyAt(file.Get(), offset, std::as_writable_bytes(std::span(data)));
+  // The order matters: a write sets the file's timestamps before it changes any byte.
+  FF_RETURN_IF_ERROR(CheckFileVersion(file.Get(), query));
+  FF_RETURN_IF_ERROR(AddContext(read_bytes.status(), query.path()));
+  return *read_bytes == data.size() ? absl::OkStatus() : MakeChangedFileError(query.path());
+}
+
+absl::StatusOr<proto::FileResult> FileReader::AnswerQuery(const proto::FileQuery& query) const {
+  proto::FileResult result;
+  if (query.kind() == proto::FileQuery::ATTRIBUTES) {
+    FF_RETURN_IF_ERROR(ReadAttributes(query, *result.mutable_answer()));
+  } else if (query.kind() == proto::FileQuery::BLOCK) {
+    FF_RETURN_IF_ERROR(ReadBlock(query, result));
+  } else {
+    FF_RETURN_IF_ERROR(ReadEntries(query, *result.mutable_answer()));
+  }
+  return result;
+}
+
+}  // namespace flockfork

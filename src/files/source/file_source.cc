@@ -1,0 +1,193 @@
+#include "files/source/file_source.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <sys/stat.h>
+
+#include "files/file_lookup.h"
+#include "files/operating_system.h"
+#include "process/mounts.h"
+#include "protocol/view_inode.h"
+
+namespace flockfork {
+namespace {
+
+// A smaller block costs less than the call to a holder.
+constexpr size_t kMinRelayedBytes = size_t{32} << 10;
+
+constexpr Duration kPendingQueryTimeout = 30s;
+
+// What a shell, a dynamic linker or mkstemp(3) looks for. With these answers, a clone on a host
+// with the parent's packages can run programs after the loss of the parent's host.
+constexpr const char* kCommonDirectories[] = {
+    "/dev/shm",       "/etc/alternatives", "/tmp",    "/usr/local/bin",
+    "/usr/local/lib", "/usr/local/sbin",   "/var/tmp"};
+constexpr const char* kCommonFiles[] = {"/etc/group", "/etc/ld.so.cache", "/etc/nsswitch.conf",
+                                        "/etc/passwd"};
+
+// The parent writes these at its own later imports, and Python works without them.
+bool IsChangedPythonCache(const std::string& path, const proto::FileAttributes& attributes) {
+  return attributes.has_changed() && absl::StrContains(path + "/", "/__pycache__/");
+}
+
+}  // namespace
+
+FileSource::FileSource(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
+    : roots_(std::move(roots)),
+      startup_directories_(std::begin(kCommonDirectories), std::end(kCommonDirectories)),
+      readers_(roots_, descriptor) {
+  // The clones' hosts probably share a network file system, whose indexes are slow to read.
+  const auto add_path = [&](const std::string& path, std::vector<std::string>& paths) {
+    const bool is_remote = std::ranges::any_of(descriptor.mounts(), [&](const proto::Mount& mount) {
+      return !mount.network_key().empty() && IsWithin(path, mount.mount_point()) &&
+             (path != mount.mount_point() || &paths == &startup_directories_);
+    });
+    if (!is_remote) paths.push_back(path);
+  };
+  add_path(descriptor.working_directory(), startup_directories_);
+  add_path(descriptor.executable_path(), startup_paths_);
+  for (const proto::Mount& mount : descriptor.mounts())
+    add_path(mount.mount_point(), startup_paths_);
+}
+
+uint64_t FileSource::GetViewInode(uint64_t device, uint64_t inode) {
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t prefix =
+      inode_prefixes_.try_emplace({device, inode >> kViewInodeBits}, inode_prefixes_.size())
+          .first->second;
+  return prefix << kViewInodeBits | GetComparableInode(inode);
+}
+
+void FileSource::CompleteAttributes(const proto::FileQuery& query,
+                                    proto::FileAttributes& attributes) {
+  const proto::InodeVersion& version = attributes.version();
+  attributes.set_view_inode(GetViewInode(version.device(), version.inode()));
+  if (!attributes.handle().empty()) {
+    attributes.set_has_changed(
+        roots_->rename_watch.WasRenamed(version.device(), attributes.handle())
+            .value_or(attributes.has_changed()));
+    attributes.clear_handle();
+  }
+  if (query.has_changed()) attributes.set_has_changed(true);
+}
+
+void FileSource::CompleteAnswer(const proto::FileQuery& query, proto::FileAnswer& answer) {
+  *answer.mutable_query() = query;
+  if (answer.has_attributes()) CompleteAttributes(query, *answer.mutable_attributes());
+  if (IsChangedPythonCache(query.path(), answer.attributes())) answer.set_error_number(ENOENT);
+  auto& entries = *answer.mutable_entries();
+  for (proto::FileAnswer::Entry& entry : entries) {
+    entry.set_inode(GetViewInode(query.expected_version().device(), entry.inode()));
+    if (entry.has_attributes()) CompleteAttributes(query, *entry.mutable_attributes());
+  }
+  const auto is_hidden = [&](const proto::FileAnswer::Entry& entry) {
+    return IsChangedPythonCache(JoinPath(query.path(), entry.name()), entry.attributes());
+  };
+  entries.erase(std::remove_if(entries.begin(), entries.end(), is_hidden), entries.end());
+}
+
+absl::StatusOr<FileClient::Result> FileSource::ResolveQuery(const proto::FileQuery& query,
+                                                            bool needs_data) {
+  const std::string key = GetQueryKey(query);
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto claim_query = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return pending_keys_.insert(key).second;
+    };
+    if (!query_ended_.WaitUntil(mutex_, Clock::now() + kPendingQueryTimeout, claim_query)) {
+      return absl::UnavailableError("the file system does not respond");
+    }
+  }
+  const absl::Cleanup end_query = [&] {
+    const absl::MutexLock lock(&mutex_);
+    pending_keys_.erase(key);
+    query_ended_.NotifyAll();
+  };
+  if (const proto::FileAnswer* const answer = answers_.FindAnswer(query); answer && !needs_data) {
+    return FileClient::Result{answer};
+  }
+  proto::FileResult result;
+  std::string digest;
+  if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
+    digest = GetOperatingSystemDigest();
+  } else {
+    FF_ASSIGN_OR_RETURN(result, readers_.AnswerQuery(query));
+    if (result.has_data()) digest = ComputeDigest(result.data());
+  }
+  result.mutable_answer()->set_digest(digest);
+  CompleteAnswer(query, *result.mutable_answer());
+  FF_ASSIGN_OR_RETURN(const proto::FileAnswer* const answer,
+                      answers_.AddAnswer(std::move(*result.mutable_answer())));
+  // A write through a mapping can leave the timestamps as they are.
+  if (answer->digest() != digest) return MakeChangedFileError(query.path());
+  return FileClient::Result{answer, std::move(*result.mutable_data())};
+}
+
+absl::StatusOr<proto::FileResult> FileSource::AnswerItem(const proto::FileRequest& request,
+                                                         const proto::FileRequest::Item& item) {
+  FF_ASSIGN_OR_RETURN(FileClient::Result resolved,
+                      ResolveQuery(item.query(), /*needs_data=*/false));
+  proto::FileResult result;
+  *result.mutable_answer() = *resolved.answer;
+  const proto::FileQuery& query = item.query();
+  if (query.kind() != proto::FileQuery::BLOCK || !item.needs_data() ||
+      resolved.answer->error_number() != 0) {
+    return result;
+  }
+  if (query.expected_version().size_bytes() >= kMinRelayedBytes) {
+    const absl::MutexLock lock(&mutex_);
+    auto holder =
+        holders_.AssignHolder(resolved.answer->digest(), request.requester(), Clock::now());
+    if (holder.has_value() && request.accepts_holders()) {
+      *result.mutable_holder() = *std::move(holder);
+      return result;
+    }
+  }
+  if (resolved.data.empty()) {
+    FF_ASSIGN_OR_RETURN(resolved, ResolveQuery(query, /*needs_data=*/true));
+  }
+  result.set_data(std::move(resolved.data));
+  return result;
+}
+
+proto::FileReply FileSource::AnswerQueries(const proto::FileRequest& request) {
+  for (const std::string& name : request.failed_holder_names()) {
+    const absl::MutexLock lock(&mutex_);
+    holders_.ExcludeHost(name, Clock::now());
+  }
+  proto::FileReply reply;
+  for (const proto::FileRequest::Item& item : request.items()) {
+    *reply.add_results() = ToFileResult(AnswerItem(request, item));
+  }
+  return reply;
+}
+
+void FileSource::AnswerStartupQueries() {
+  const auto resolve =
+      [this](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
+    FF_ASSIGN_OR_RETURN(const FileClient::Result result, ResolveQuery(query, /*needs_data=*/false));
+    return result.answer;
+  };
+  proto::FileQuery system_query;
+  system_query.set_kind(proto::FileQuery::OPERATING_SYSTEM);
+  resolve(system_query).IgnoreError();
+  std::vector<std::string> paths = ListHostSockets();
+  paths.insert(paths.end(), startup_paths_.begin(), startup_paths_.end());
+  for (const std::string& path : paths) LookUpPath(resolve, path).IgnoreError();
+  const auto resolve_contents = [&](const std::string& path, mode_t type, auto kind) {
+    const absl::StatusOr<FileNode> node = LookUpPath(resolve, path);
+    if (!node.ok() || node->error_number != 0 || (node->attributes->mode() & S_IFMT) != type)
+      return;
+    resolve(MakeQuery(kind, *node)).IgnoreError();
+  };
+  for (const auto& path : startup_directories_)
+    resolve_contents(path, S_IFDIR, proto::FileQuery::INDEX);
+  for (const char* path : kCommonFiles) resolve_contents(path, S_IFREG, proto::FileQuery::BLOCK);
+}
+
+proto::AnswerLogReply FileSource::ReadAnswerLog(uint64_t first_index) {
+  absl::call_once(startup_flag_, &FileSource::AnswerStartupQueries, this);
+  return answers_.ReadLog(first_index);
+}
+
+}  // namespace flockfork

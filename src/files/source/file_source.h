@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/base/call_once.h>
+
+#include "files/answer_table.h"
+#include "files/file_client.h"
+#include "files/source/holder_table.h"
+#include "files/source/reader_pool.h"
+
+namespace flockfork {
+
+// Answers the queries about one parent's files on its host. The first answer to a query is final,
+// so all clones see the same files. Thread-safe.
+class FileSource {
+ public:
+  FileSource(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor);
+
+  proto::FileReply AnswerQueries(const proto::FileRequest& request);
+  // The log starts with what every clone needs to start and to run programs.
+  proto::AnswerLogReply ReadAnswerLog(uint64_t first_index);
+
+ private:
+  absl::StatusOr<FileClient::Result> ResolveQuery(const proto::FileQuery& query, bool needs_data);
+  absl::StatusOr<proto::FileResult> AnswerItem(const proto::FileRequest& request,
+                                               const proto::FileRequest::Item& item);
+  void CompleteAnswer(const proto::FileQuery& query, proto::FileAnswer& answer);
+  void CompleteAttributes(const proto::FileQuery& query, proto::FileAttributes& attributes);
+  uint64_t GetViewInode(uint64_t device, uint64_t inode);
+  void AnswerStartupQueries();
+
+  const std::shared_ptr<const FileRoots> roots_;
+  std::vector<std::string> startup_paths_;
+  std::vector<std::string> startup_directories_;
+  absl::once_flag startup_flag_;
+  ReaderPool readers_;
+  AnswerTable answers_;
+
+  absl::Mutex mutex_;
+  ConditionVariable query_ended_;
+  absl::flat_hash_set<std::string> pending_keys_ ABSL_GUARDED_BY(mutex_);
+  HolderTable holders_ ABSL_GUARDED_BY(mutex_);
+  // By device and the high bits of the inode number.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> inode_prefixes_
+      ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

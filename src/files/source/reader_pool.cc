@@ -1,0 +1,116 @@
+#include "files/source/reader_pool.h"
+
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "base/installation.h"
+#include "base/socket_io.h"
+#include "base/socket_pair.h"
+#include "files/answer_table.h"
+#include "protocol/framing.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kMaxReaderCount = 8;
+constexpr Duration kQueryTimeout = 30s;
+constexpr size_t kMaxResultBytes = size_t{60} << 20;
+
+}  // namespace
+
+class ReaderPool::Reader {
+ public:
+  // A process that waits for a FUSE server outlasts SIGKILL.
+  ~Reader() {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    std::thread([pid = pid_] { TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0)); }).detach();
+  }
+
+  absl::Status StartProcess(const proto::FileReaderSetup& setup, const FileRoots& roots) {
+    FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM));
+    socket_ = std::move(sockets.local);
+    std::string path = GetLibraryDirectory() / "flockfork/flockfork-file-reader";
+    char* const arguments[] = {path.data(), nullptr};
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, sockets.remote.Get(), STDIN_FILENO);
+    const int error_number =
+        posix_spawn(&pid_, path.c_str(), &actions, nullptr, arguments, environ);
+    posix_spawn_file_actions_destroy(&actions);
+    if (error_number != 0) return absl::ErrnoToStatus(error_number, "cannot start " + path);
+    sockets.remote.Reset();
+
+    FF_RETURN_IF_ERROR(SendFrame(socket_.Get(), setup));
+    for (const auto& [directory_path, fd] : roots.directories) {
+      SendAll(socket_.Get(), "", 1, fd.Get());
+    }
+    if (setup.has_user_namespace()) SendAll(socket_.Get(), "", 1, roots.user_namespace.Get());
+    return absl::OkStatus();
+  }
+
+  absl::Status CallProcess(const proto::FileQuery& query, proto::FileResult& result) const {
+    FF_RETURN_IF_ERROR(SendFrame(socket_.Get(), query));
+    return ReceiveFrame(socket_.Get(), result, kMaxResultBytes, kQueryTimeout);
+  }
+
+  bool HasStarted() const { return pid_ != 0; }
+
+ private:
+  pid_t pid_ = 0;
+  UniqueFd socket_;
+};
+
+ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
+    : roots_(std::move(roots)) {
+  *setup_.mutable_credentials() = descriptor.threads(0).credentials();
+  if (descriptor.confinement().has_user_namespace()) {
+    *setup_.mutable_user_namespace() = descriptor.confinement().user_namespace();
+  }
+  for (const auto& [path, fd] : roots_->directories) setup_.add_directory_paths(path);
+  setup_.set_fork_time_ns(roots_->fork_time_ns);
+}
+
+ReaderPool::~ReaderPool() = default;
+
+absl::StatusOr<std::unique_ptr<ReaderPool::Reader>> ReaderPool::AcquireReader() {
+  const absl::MutexLock lock(&mutex_);
+  const auto has_room = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return busy_count_ < kMaxReaderCount;
+  };
+  if (!reader_released_.WaitUntil(mutex_, Clock::now() + kQueryTimeout, has_room)) {
+    return absl::UnavailableError("a file system of the parent does not respond");
+  }
+  ++busy_count_;
+  if (idle_readers_.empty()) return std::make_unique<Reader>();
+  std::unique_ptr<Reader> reader = std::move(idle_readers_.back());
+  idle_readers_.pop_back();
+  return reader;
+}
+
+void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
+  const absl::MutexLock lock(&mutex_);
+  --busy_count_;
+  if (reader != nullptr) idle_readers_.push_back(std::move(reader));
+  reader_released_.NotifyOne();
+}
+
+absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery& query) {
+  FF_ASSIGN_OR_RETURN(std::unique_ptr<Reader> reader, AcquireReader());
+  proto::FileResult result;
+  absl::Status status;
+  if (!reader->HasStarted()) status = reader->StartProcess(setup_, *roots_);
+  if (status.ok()) status = reader->CallProcess(query, result);
+  ReleaseReader(status.ok() ? std::move(reader) : nullptr);
+  if (!status.ok()) {
+    return absl::UnavailableError(absl::StrCat("flockfork-file-reader: ", status.message()));
+  }
+  const absl::Status error = GetResultStatus(result);
+  if (error.ok()) return result;
+  if (absl::IsDataLoss(error) || absl::IsOutOfRange(error)) return error;
+  return absl::UnavailableError(error.message());
+}
+
+}  // namespace flockfork

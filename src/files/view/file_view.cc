@@ -1,0 +1,111 @@
+#include "files/view/file_view.h"
+
+#include <fcntl.h>
+
+#include "base/random.h"
+#include "files/operating_system.h"
+#include "files/view/view_file_system.h"
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+constexpr const char* kHostIdentityPaths[] = {"/etc/hostname", "/etc/hosts", "/etc/machine-id",
+                                              "/etc/resolv.conf", "/run"};
+// A file system of the parent can delay its startup answers, most of which are optional.
+constexpr Duration kStartupLogTimeout = 1s;
+
+absl::StatusOr<MountTable> ReadHostMounts() {
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(getpid(), "mountinfo"));
+  MountTable mounts(text);
+  if (!mounts.GetMounts().empty()) return mounts;
+  return absl::FailedPreconditionError("the root directory of flockforkd is not a mount point");
+}
+
+// A container's bind mount is served if this host's path turns out to lead elsewhere.
+bool NeedsFileSystem(const proto::Descriptor& descriptor, const ViewPlan& plan) {
+  return descriptor.confinement().has_own_mounts() ||
+         std::ranges::any_of(
+             plan, [](const auto& entry) { return entry.second.source == MountSource::kServed; });
+}
+
+}  // namespace
+
+FileView::FileView(const ViewHost& host, FileClient& client) : host_(host), client_(client) {}
+FileView::~FileView() = default;
+
+ViewPolicy FileView::CreatePolicy() const {
+  ViewPolicy policy{.serves_all_mounts = host_.serves_all_mounts};
+  const auto add_path = [&](const std::filesystem::path& path, bool is_scratch_space = false) {
+    std::error_code error;
+    std::string canonical_path = canonical(path, error);
+    if (!error) policy.host_paths.push_back({std::move(canonical_path), is_scratch_space});
+  };
+  for (const std::string& path : host_.scratch_paths) add_path(path, /*is_scratch_space=*/true);
+  for (const char* path : kHostIdentityPaths) add_path(path);
+  add_path(host_.runtime_directory);
+  return policy;
+}
+
+bool FileView::HasServedMounts(const proto::Descriptor& descriptor) const {
+  const absl::StatusOr<MountTable> host_mounts = ReadHostMounts();
+  return !host_mounts.ok() ||
+         NeedsFileSystem(descriptor, PlanView(descriptor, *host_mounts, CreatePolicy()));
+}
+
+absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
+  client_.CopyAnswerLog(std::min(deadline, Clock::now() + kStartupLogTimeout)).IgnoreError();
+  const auto fetch_answer =
+      [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
+    const auto result = client_.FetchResult(query, [deadline] { return Clock::now() >= deadline; });
+    if (result.ok()) return result->answer;
+    return absl::IsCancelled(result.status())
+               ? absl::DeadlineExceededError("no host serves the parent's files")
+               : result.status();
+  };
+  FF_ASSIGN_OR_RETURN(FileNode root, LookUpPath(fetch_answer, "/"));
+  if (root.error_number != 0) {
+    return absl::ErrnoToStatus(root.error_number, "cannot read the parent's root directory");
+  }
+  proto::FileQuery system_query;
+  system_query.set_kind(proto::FileQuery::OPERATING_SYSTEM);
+  FF_ASSIGN_OR_RETURN(const proto::FileAnswer* const system, fetch_answer(system_query));
+  FF_ASSIGN_OR_RETURN(file_system_, ViewFileSystem::Start(client_, users_, std::move(root)));
+
+  policy_->has_same_operating_system = !host_.serves_all_mounts && !system->digest().empty() &&
+                                       system->digest() == GetOperatingSystemDigest();
+  const auto find_answer =
+      [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
+    if (const proto::FileAnswer* const answer = client_.GetAnswers().FindAnswer(query))
+      return answer;
+    return absl::NotFoundError("");
+  };
+  for (const std::string& path : ListHostSockets()) {
+    const FileNode node = LookUpPath(find_answer, path).value_or(FileNode());
+    if (node.attributes != nullptr && S_ISSOCK(node.attributes->mode())) {
+      policy_->host_paths.push_back({path});
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::shared_ptr<ProcessView>> FileView::PrepareProcess(
+    const proto::Descriptor& descriptor, bool has_private_writes, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const MountTable host_mounts, ReadHostMounts());
+  auto view = std::make_shared<ProcessView>(
+      host_.layer_directory / absl::StrFormat("layers-%016x", GenerateRandom<uint64_t>()));
+  const absl::MutexLock lock(&mutex_);
+  if (!policy_.has_value()) policy_ = CreatePolicy();
+  policy_->has_private_writes = has_private_writes;
+  view->plan = PlanView(descriptor, host_mounts, *policy_);
+  if (!NeedsFileSystem(descriptor, view->plan)) return view;
+  if (file_system_ == nullptr) {
+    FF_RETURN_IF_ERROR(FetchStartupAnswers(deadline));
+    view->plan = PlanView(descriptor, host_mounts, *policy_);
+  }
+  view->server = &file_system_->GetServer();
+  FF_ASSIGN_OR_RETURN(view->served_mount, view->server->CreateMount());
+  return view;
+}
+
+}  // namespace flockfork

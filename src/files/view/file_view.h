@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "files/file_client.h"
+#include "files/view/process_view.h"
+#include "files/view/view_users.h"
+
+namespace flockfork {
+
+class ViewFileSystem;
+
+// The settings and resources of a host that all its views share.
+struct ViewHost {
+  std::filesystem::path layer_directory;
+  std::filesystem::path runtime_directory;
+  std::vector<std::string> scratch_paths;
+  bool serves_all_mounts = false;
+};
+
+// One parent's files as the processes of one host see them. Thread-safe.
+class FileView {
+ public:
+  // Both must outlive this object.
+  FileView(const ViewHost& host, FileClient& client);
+  ~FileView();
+
+  // Whether this host needs the parent's host for any file.
+  bool HasServedMounts(const proto::Descriptor& descriptor) const;
+
+  // The result must not outlive this object. See ViewPolicy for `has_private_writes`.
+  absl::StatusOr<std::shared_ptr<ProcessView>> PrepareProcess(const proto::Descriptor& descriptor,
+                                                              bool has_private_writes,
+                                                              TimePoint deadline);
+  ViewUsers& GetUsers() { return users_; }
+
+ private:
+  ViewPolicy CreatePolicy() const;
+  absl::Status FetchStartupAnswers(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const ViewHost& host_;
+  FileClient& client_;
+  ViewUsers users_;
+
+  absl::Mutex mutex_;
+  std::optional<ViewPolicy> policy_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<ViewFileSystem> file_system_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace flockfork

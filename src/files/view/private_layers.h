@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/unique_fd.h"
+
+namespace flockfork {
+
+// The upper layers of the overlays of one restored process, which receive its writes. Not
+// thread-safe.
+class PrivateLayers {
+ public:
+  struct Layer {
+    std::string view_path;  // Where the process sees the layer's root.
+    UniqueFd upper_directory;
+    UniqueFd lower_directory;
+  };
+
+  // Something that the process has created, changed or deleted.
+  struct Entry {
+    const Layer& layer;
+    std::string path;  // As the process sees it.
+    int directory_fd = -1;
+    std::string name;
+    struct stat status {};
+
+    bool IsDeletion() const { return S_ISCHR(status.st_mode) && status.st_rdev == 0; }
+  };
+
+  // The layers are stored in `directory`, which does not exist yet. If its file system cannot hold
+  // them, they are in memory.
+  explicit PrivateLayers(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  PrivateLayers(const PrivateLayers&) = delete;
+  ~PrivateLayers();
+
+  // Returns the root of an overlay on the detached mount `lower`. The calling thread has entered
+  // the process's mount namespace, where a later mount has to cover its root directory.
+  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& view_path);
+
+  // Visits each directory before its entries. The process must have ended.
+  absl::Status VisitEntries(absl::FunctionRef<absl::Status(const Entry&)> visit) const;
+
+ private:
+  const std::filesystem::path directory_;
+  bool has_directory_ = false;
+  std::vector<Layer> layers_;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,73 @@
+"""A clone's writes to served paths are its own, and stay with its log."""
+
+import io
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+from file_views import AS_USER, run_view_pool
+from local_pool import wait_until
+
+
+def read_archive(view, fork_id, clone_id):
+    output = view.pool.run_command("logs", fork_id, clone_id, "--files", text=False).stdout
+    with tarfile.open(fileobj=io.BytesIO(output)) as archive:
+        return {
+            f"/{entry.name}": entry.linkname or archive.extractfile(entry).read()
+            for entry in archive
+        }
+
+
+def wait_for_exits(fork):
+    wait_until(lambda: fork.inspect_fork()["phase"] == "finished")
+
+
+@pytest.mark.emulated
+def test_writes_are_private_and_kept_with_the_log(view):
+    view.run_script("echo parent | tee appended deleted")
+    with view.start_fork(clone_count=2) as fork:
+        script = """echo clone >>appended; rm deleted; mkdir out; ln -s ../a out/link
+            rm $(mktemp -p.)"""
+        assert fork.evaluate(f"os.system({script!r})") == 0
+        assert fork.evaluate("Path('appended').read_text()") == "parent\nclone\n"
+        expression = "sorted(os.listdir()), Path('appended').read_text()"
+        for member_id in (0, 2):
+            assert fork.evaluate(expression, member_id) == [["appended", "deleted"], "parent\n"]
+    wait_for_exits(fork)
+    assert read_archive(view, fork.fork_id, 1) == {
+        f"{view.directory}/appended": b"parent\nclone\n",
+        f"{view.directory}/out/link": "../a",
+    }
+    log = view.pool.run_command("logs", fork.fork_id).stdout
+    assert "has written 2 files" in log and f"flockfork logs {fork.fork_id} 1 --files" in log
+    result = view.pool.run_command("logs", fork.fork_id, 2, "--files", check=False)
+    assert result.returncode == 1 and "has left no files" in result.stderr
+    wait_until(lambda: not list(view.pool.directory.glob("host*/data/temporary/layers-*")))
+    view.pool.run_command("remove", fork.fork_id)
+    wait_until(lambda: not list(view.pool.directory.glob(f"host*/data/forks/{fork.fork_id}/*")))
+
+
+def test_attempt_fails_if_its_files_cannot_be_kept(run_pool):
+    with run_view_pool(run_pool, 2, disk_mib=64) as view:
+        with view.start_fork() as fork:
+            assert fork.evaluate("Path('large').write_bytes(bytes(40 << 20))") == 40 << 20
+            assert "cannot keep the files" in fork.evaluate("os._exit(0)")["failure"]
+
+
+def test_disk_without_room_for_a_cache_still_serves_reads(run_pool):
+    with run_view_pool(run_pool, 3, settings={"files.cache_limit_mib": 0}) as view:
+        view.run_script("head -c 3000000 /dev/urandom >data")
+        with view.start_fork() as fork:
+            fork.assert_clone_equals_parent("hashlib.md5(Path('data').read_bytes()).hexdigest()")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(0, marks=pytest.mark.emulated), 1, 2, 3])
+def test_random_file_calls_equal_those_of_a_local_child(view, seed):
+    script = Path(__file__).with_name("random_file_calls.py").read_text()
+    view.run_program(sys.executable, "-c", script, "create", seed)
+    command = [*AS_USER, sys.executable, "-c", script, "compare", seed]
+    result = view.run_flockfork("run", "--", *command)
+    clone_lines, child_lines = (text.splitlines() for text in result.stdout.split("\n\n"))
+    assert clone_lines == child_lines
+    assert {"EACCES", "EEXIST", "ENOENT", "EPERM", "None"} <= set(result.stdout.split())
