@@ -92,3 +92,23 @@ by its path, or by inode, size and modification time.
 The child must also fail the job, since the clone may ignore its status, and it cannot reach the command's
 socket. An environment variable does not reach it when the program passes its own copy of the environment, and
 Python's `subprocess` closes descriptors. The clone's process ID is kept in the unused `RLIMIT_LOCKS`.
+
+## The default no longer guesses
+
+Release 0.5.0 still exited 0 for `awk 'NR <= ENVIRON["LIMIT"]'`. No sample can decide independence, so the user now states it.
+
+| Option | Verdict |
+|---|---|
+| Search more sources for numbers: the environment, configuration files | Rejected. Each search had missed the next case, and an unrelated number cost up to 32 times the check's time |
+| Always run the largest sample | Rejected. One task aligns 96,000 records before the job starts, and a larger limit still passes |
+| Refuse unless a profile or `--assume-independent` vouches | Chosen. The search for numbers in arguments and scripts is deleted, so with the option, `tail -20000` and `awk 'NR <= 20000'` are no longer refused |
+
+The test of repeated names stays, since it observes the program instead of guessing from its text.
+
+New profiles were compared with plain runs on 4,000 simulated reads of two E. coli strains, in 9 to 13 tasks:
+
+- `blastn -outfmt 6` gave equal output, also with `-max_target_seqs 1`, although it batches its queries.
+- Wrong guess: fastp with a given adapter treats each read by itself. It enables poly-G trimming if its first read's name starts with
+  `NS`, `NB`, `NDX` or `A0`. Demanding `-g` or `-G` would have excluded the usual command, so the job compares the tasks' first names instead.
+- fastp's own order varies between runs with its default of three threads.
+- cutadapt is a Python script, for which no profile can vouch. vsearch mostly sorts or clusters.

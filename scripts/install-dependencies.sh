@@ -21,6 +21,7 @@ test_packages=(
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
+  fastp seqtk
   munge slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   curl git isal lz4 man-db zstd

@@ -42,6 +42,7 @@ class LocalPool:
         self.environment = {
             **os.environ,
             "FLOCKFORK_POOL": str(directory),
+            "FLOCKFORK_ASSUME_INDEPENDENT": "1",  # Most programs of the tests have no profile.
             "PYTHONPATH": str(flockfork_path.parent.parent / "lib/python3/dist-packages"),
         }
         self._processes: list[subprocess.Popen[Any]] = []

@@ -12,5 +12,7 @@ failed: that accepts an input that fits the sample, and all runs of the split ch
 
 **Cost.** It is also refused where the wrapper measures nothing: with `--skip-read-lengths`, and in Debian's package.
 
-**Test.** The hisat2 case of `test_split_dependent_aligner_argument_is_refused`, seen to fail on the old code.
-A tester (a model), area `rmap`, found that the abbreviation `--repea` passed, which is a further case, and that the advice gives the wrapper's output.
+**That fix was incomplete.** hisat2 uses a repeat index whenever it exists. With `--trim3 25` and without `--repeat`, a tester (a model) found 112 of 4,000 pairs
+different. The refusal now depends on whether the aligner has `*.rep.1.ht2` open at its fork point, which covers every way of naming the index. The refusal of `--repeat` is deleted.
+
+**Test.** `test_repeat_index_of_hisat2_needs_read_lengths`, with a repeat index of one group. It shows the refusal, not the difference, since Debian's wrapper measures nothing.

@@ -137,6 +137,10 @@ void AddMapCommand(CLI::App& app) {
       ->type_name("PREFIX");
   AddForkOptions(command, options.fork_options);
   AddResourceOptions(command, options.fork_attributes);
+  command
+      .add_flag("--assume-independent", options.assumes_independence,
+                "Run a command without a profile, which treats each read or pair by itself")
+      ->envname("FLOCKFORK_ASSUME_INDEPENDENT");
   command.add_flag("--allow-split-dependence", options.allow_split_dependence,
                    "Run a program whose output changes with the points at which its input is cut");
   command.add_option_function<uint32_t>(

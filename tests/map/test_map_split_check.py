@@ -110,16 +110,6 @@ def test_sample_grows_if_a_filter_selects_none_of_it(shared_pool, tmp_path):
     assert job.read_output_lines() == ["C"] * 3
 
 
-@pytest.mark.parametrize(
-    "command",
-    [["head", "-n20000", "{}"], ["tail", "-20000", "{}"], ["awk", "NR<=20000", "{}"]],
-)
-def test_sample_grows_beyond_a_limit_that_no_task_reaches(shared_pool, tmp_path, command):
-    job = MapJob(tmp_path, command, generate_short_records(15_000))
-    expected_text = "exited before it had read all" if command[0] == "head" else SPLIT_REFUSAL
-    assert_refusal(shared_pool, job, "sample of the input", expected_text)
-
-
 def test_program_that_leaves_records_in_its_pipe_fails(shared_pool, tmp_path):
     (tmp_path / "limit.sed").write_text("20000q")
     job = MapJob(tmp_path, ["sed", "-f", "limit.sed", "{}"], generate_short_records(90_000))
@@ -375,8 +365,6 @@ def test_unlisted_aligner_option_passes_check(
     "name, extra_arguments, expected_text",
     [
         ("bowtie2", "--skip 10", SPLIT_REFUSAL),
-        ("hisat2", "--repeat", "with --read-lengths"),
-        ("hisat2", "--repea", "with --read-lengths"),
         ("kraken2", "--report /dev/stdout --output -", "the parts cannot be merged"),
         ("STAR", "--outSAMreadID Number", SPLIT_REFUSAL),
         ("STAR", "--twopassMode Basic", "remove --twopassMode"),
@@ -502,14 +490,9 @@ def test_index_of_several_parts_is_refused(shared_pool, tmp_path, index_director
     assert sorted(job.read_output_lines()) == sorted(job.run_standalone())
 
 
-@pytest.mark.parametrize(
-    "command, expected_text",
-    [("awk -f limit.awk {}", SPLIT_REFUSAL), ("head -n 500000 {}", "limits the number of reads")],
-)
-def test_late_read_limit_is_refused(shared_pool, tmp_path, command, expected_text):
-    (tmp_path / "limit.awk").write_text("NR <= 20000")
-    job = MapJob(tmp_path, command.split(), generate_short_records(100_000))
-    assert_refusal(shared_pool, job, expected_text)
+def test_late_read_limit_of_head_is_refused(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["head", "-n", "500000", "{}"], generate_short_records(100_000))
+    assert_refusal(shared_pool, job, "limits the number of reads")
 
 
 def test_adapter_detection_of_fastp_is_refused(shared_pool, tmp_path):

@@ -59,9 +59,18 @@ std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& proce
 std::string DescribeKnownDependence(const ProcessDescription& process,
                                     const ProfileOptions& options);
 
-// Returns the integers in those arguments of `process` that are neither paths nor options that its
-// profile lists. That includes the text of an inline script, and the comparisons of a script file.
-std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
-                                         const ProfileOptions& options);
+// Returns the name of `process` and, if its profile vouches for any command, the arguments that are
+// not among that profile's options.
+std::string DescribeUnlistedCommand(const ProcessDescription& process,
+                                    const ProfileOptions& options);
+
+// Fails if one of the `open_paths` at the fork point is among the profile's refused_files.
+absl::Status CheckRefusedFiles(const ProcessDescription& process,
+                               std::span<const std::string> open_paths,
+                               const ProfileOptions& options);
+
+// Returns the profile's first_name_rules from which no option of `process` exempts it.
+std::vector<ConditionalRule> ListFirstNameRules(const ProcessDescription& process,
+                                                const ProfileOptions& options);
 
 }  // namespace flockfork

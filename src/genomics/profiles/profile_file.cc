@@ -44,6 +44,19 @@ ProcessPolicy ReadPolicy(TableReader& reader, const std::string& name) {
   return policy;
 }
 
+std::vector<ConditionalRule> ReadRules(TableReader& reader, const std::string& name,
+                                       const std::string& key) {
+  std::vector<ConditionalRule> rules;
+  for (const std::string& label : ListKeysInFileOrder(reader.GetTable()[name][key])) {
+    const std::string prefix = absl::StrCat(name, ".", key, ".", label, ".");
+    ConditionalRule& rule = rules.emplace_back();
+    ReadRequiredString(reader, prefix + "glob", rule.glob);
+    ReadRequiredString(reader, prefix + "unless_option", rule.exempting_option);
+    ReadRequiredString(reader, prefix + "reason", rule.reason);
+  }
+  return rules;
+}
+
 ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   ProgramProfile profile;
   ReadRequiredString(reader, name + ".process", profile.process_pattern);
@@ -65,6 +78,8 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
     ReadRequiredString(reader, absl::StrCat(name, ".refused.", label, ".option"), option.pattern);
     ReadRequiredString(reader, absl::StrCat(name, ".refused.", label, ".reason"), option.reason);
   }
+  profile.refused_files = ReadRules(reader, name, "refused_files");
+  profile.first_name_rules = ReadRules(reader, name, "first_name");
   return profile;
 }
 

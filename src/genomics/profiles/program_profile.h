@@ -15,6 +15,12 @@ struct RefusedOption {
   std::string reason;
 };
 
+struct ConditionalRule {
+  std::string glob;
+  std::string exempting_option;  // The rule does not apply to a command that matches this pattern.
+  std::string reason;
+};
+
 // Patterns of options and operands have the syntax of map/profiles/argument_pattern.h.
 struct ProgramProfile {
   std::string process_pattern;  // Matches the name of the executable or of the script.
@@ -27,6 +33,9 @@ struct ProgramProfile {
   // If set, only this many leading operands can be references. A later sequence file holds reads.
   std::optional<size_t> reference_operand_count;
   std::vector<RefusedOption> refused_options;
+  std::vector<ConditionalRule> refused_files;  // The globs match paths that are open at the fork.
+  // The program selects a mode by whether the name of its first read matches the glob.
+  std::vector<ConditionalRule> first_name_rules;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
   // Other options whose dependence on the cuts a sample can miss.

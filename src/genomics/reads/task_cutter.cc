@@ -58,6 +58,8 @@ class LockstepCutter : public TaskCutter {
   absl::StatusOr<InputTask> ScanTask() {
     InputTask task{.first_record_index = record_index_};
     CutSelector selector(task_index_++, batch_base_count_);
+    FF_ASSIGN_OR_RETURN(const bool has_first_record, scanners_[0]->FindRecord());
+    if (has_first_record) task.first_read_name = scanners_[0]->GetParser().GetTemplateName();
     FF_RETURN_IF_ERROR(ScanUntilCut(selector));
     FF_ASSIGN_OR_RETURN(const bool has_record, scanners_[0]->FindRecord());
     if (scanners_.size() > 1) FF_RETURN_IF_ERROR(FindMate(has_record));

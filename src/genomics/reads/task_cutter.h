@@ -26,6 +26,7 @@ struct InputTask {
   uint64_t first_record_index = 0;  // Over all lanes.
   uint64_t record_count = 0;        // In each input.
   uint64_t base_count = 0;          // In all inputs.
+  std::string first_read_name;
   std::vector<LaneRange> lane_ranges;
   // The approximate share of the input up to the task's end. Unknown for a stream, until is_last.
   std::optional<double> progress_fraction;

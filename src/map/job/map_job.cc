@@ -15,6 +15,7 @@
 #include "genomics/mergers/merged_files.h"
 #include "map/collection/collection_directory.h"
 #include "map/job/fork_watcher.h"
+#include "map/job/independence_check.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
 #include "map/job/option_names.h"
@@ -145,9 +146,13 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
               ? "the resident parent has one input, {}, but --input is given twice"
               : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
     }
+    const bool needs_split_check = !program.is_split_safe() && !options_.allow_split_dependence;
+    if (needs_split_check && !options_.assumes_independence) {
+      return MakeUnlistedCommandError(program);
+    }
     FF_RETURN_IF_ERROR(StartMerge(program));
     FF_RETURN_IF_ERROR(StartClones(program));
-    if (!program.is_split_safe() && !options_.allow_split_dependence) {
+    if (needs_split_check) {
       FF_ASSIGN_OR_RETURN(split_check_,
                           RunSplitCheck(program, options_.header_line_count, *cutter_, queue_));
       RecordTime(&JobTimeline::split_check_end);
@@ -224,7 +229,7 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     const std::string parent_output = MergedFiles::RestoreHeader(program);
     encoding_.SetParentOutput(parent_output);
     const uint64_t first_task_id = queue_.GetNextTaskId();
-    StartThread(&MapJob::SubmitTasks);
+    StartThread([program](MapJob& job) { return job.SubmitTasks(program); });
     OutputMerger merger(write, options_.header_line_count);
     if (!encoding_.IsEnabled()) FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_output));
     const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
@@ -310,10 +315,12 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     return fork_id;
   }
 
-  absl::Status SubmitTasks() {
+  absl::Status SubmitTasks(const proto::ProgramDescription& program) {
+    FirstNameCheck first_name_check(program);
     RepeatedNameCheck name_check;
     for (bool is_last = false; !is_last;) {
       FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+      if (!options_.allow_split_dependence) FF_RETURN_IF_ERROR(first_name_check.AddTask(task));
       if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
       if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
       if (!task.is_last) has_several_tasks_ = true;

@@ -19,6 +19,7 @@ struct MapOptions {
   std::optional<std::string> file_prefix;
   std::vector<std::string> read_group_values;
   std::optional<uint64_t> header_line_count;
+  bool assumes_independence = false;
   bool allow_split_dependence = false;
   bool is_sorted = false;
   ff_fork_options fork_options{.min_clone_count = 1, .max_attempts = 3, .timeout_ms = 5000};

@@ -74,6 +74,16 @@ void HideInputSuffixes(pid_t pid, const ExpandedCommand& command, const ProfileO
   }
 }
 
+std::vector<std::string> ListOpenPaths(pid_t pid) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(absl::StrCat("/proc/", pid, "/fd"), error)) {
+    paths.push_back(read_symlink(entry.path(), error));
+  }
+  return paths;
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> SelectEncodedPolicy(pid_t pid, bool opens_input,
@@ -108,6 +118,7 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
                                                           MergePlanner& planner) {
   FF_ASSIGN_OR_RETURN(const ProcessPolicy policy,
                       SelectProcessPolicy(parent, /*opens_input=*/true, options));
+  FF_RETURN_IF_ERROR(CheckRefusedFiles(parent, ListOpenPaths(pid), options));
   proto::ProgramDescription program;
   FF_ASSIGN_OR_RETURN(*program.mutable_merge_plan(), planner.CreatePlan(pid));
   FF_RETURN_IF_ERROR(CheckSubstituteUse(parent, command, program.merge_plan()));
@@ -122,6 +133,11 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   }
   program.set_is_nondeterministic(std::ranges::count(parent.arguments, "--non-deterministic") > 0 ||
                                   !DescribeKnownDependence(parent, options).empty());
+  for (const ConditionalRule& rule : ListFirstNameRules(parent, options)) {
+    proto::ProgramDescription::FirstNameRule& message = *program.add_first_name_rules();
+    message.set_glob(rule.glob);
+    message.set_reason(rule.reason);
+  }
   program.set_is_split_safe(IsSplitSafeCommand(parent, options));
   if (program.is_split_safe()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
@@ -129,9 +145,7 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_has_repeated_input(repeated_input.has_value());
   program.set_known_dependence(DescribeKnownDependence(parent, options));
   program.set_may_reorder_lines(HasSplitSafeCommands(parent, options));
-  for (const uint64_t number : ListUnknownNumbers(parent, options)) {
-    program.add_possible_limits(number);
-  }
+  program.set_unlisted_command(DescribeUnlistedCommand(parent, options));
   return program;
 }
 
