@@ -60,8 +60,11 @@ absl::StatusOr<OutputFile> OutputFile::OpenDestination(
   }
 
   FF_RETURN_IF_ERROR(format_check.status());
-  if (exists(status) && faccessat(AT_FDCWD, real_path.c_str(), W_OK, AT_EACCESS) != 0) {
-    return MakeErrnoError("cannot overwrite output %s", path);
+  if (exists(status)) {
+    FF_ASSIGN_OR_RETURN(const OutputFile probe, CreateTemporary(path, real_path, 0600, {}));
+    const absl::Status copy_status = CopyMetadata(real_path, probe.fd_.Get());
+    probe.Discard();
+    FF_RETURN_IF_ERROR(copy_status);
   }
   // An existing file may be private. Its mode is copied in Commit.
   return CreateTemporary(path, real_path, exists(status) ? 0600 : 0666, *std::move(format_check));
@@ -159,9 +162,12 @@ absl::Status OutputFile::Commit() {
     FF_ASSIGN_OR_RETURN(const std::string status_text, ReadTextFile("/proc/self/status"));
     fchmod(fd_.Get(), DEFFILEMODE & ~ParseNumber(FindField(status_text, "Umask"), /*base=*/8));
   }
+  // A file that has changed since the check in Create is still replaced.
+  CopyMetadata(path_, fd_.Get()).IgnoreError();
+  FF_RETURN_IF_ERROR(PrepareCommit());
   std::vector<std::string> index_paths = ListIndexPaths(path_);
   std::ranges::move(ListIndexPaths(given_path_), std::back_inserter(index_paths));
-  return ReplaceFile(fd_.Get(), temporary_path_, path_, index_paths);
+  return ReplaceFile(temporary_path_, path_, index_paths);
 }
 
 void OutputFile::Discard() const {

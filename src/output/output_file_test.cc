@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -90,28 +91,42 @@ TEST_F(OutputDestinationTest, WritesTargetOfSymbolicLinkWhetherOrNotItExists) {
   }
 }
 
-TEST_F(OutputDestinationTest, KeepsHardLinks) {
+TEST_F(OutputDestinationTest, RefusesFileWithFurtherHardLinks) {
   create_hard_link(existing_path_, GetPath("link"));
-  ASSERT_OK(WriteOutput(GetPath("link")));
-  EXPECT_EQ(ReadTextFile(existing_path_).value(), "new");
+  EXPECT_THAT(OutputFile::Create(existing_path_).status().ToString(),
+              testing::HasSubstr("hard links; remove it first"));
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory_.GetPath()), {}), 2);
 }
 
-TEST_F(OutputDestinationTest, LinkedFileStaysIntactWithoutSpaceForTheCopy) {
-  std::thread([this] {  // The mount ends with the thread.
+TEST_F(OutputDestinationTest, LaterHardLinkKeepsTheEarlierContents) {
+  OutputFile output = GetValue(OutputFile::Create(existing_path_));
+  create_hard_link(existing_path_, GetPath("link"));
+  ASSERT_OK(output.Write("new"));
+  ASSERT_OK(output.Commit());
+  EXPECT_EQ(ReadTextFile(existing_path_).value(), "new");
+  EXPECT_EQ(ReadTextFile(GetPath("link")).value(), "earlier ");
+}
+
+TEST_F(OutputDestinationTest, RefusesMountPoint) {
+  const auto create_output = [this] {  // The mount ends with the thread.
     ASSERT_EQ(unshare(CLONE_NEWNS), 0) << "the test needs root";
     ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-    ASSERT_EQ(mount("tmpfs", directory_.GetPath().c_str(), "tmpfs", 0, "size=1m,huge=never"), 0);
-    ASSERT_OK(WriteTextFile(existing_path_, "earlier"));
-    create_hard_link(existing_path_, GetPath("link"));
-    ASSERT_OK(WriteTextFile(GetPath("existing.tbi"), "index"));
-    OutputFile output = GetValue(OutputFile::Create(existing_path_));
-    ASSERT_OK(output.Write(std::string(700'000, 'a')));
-    EXPECT_THAT(output.Commit().ToString(), testing::HasSubstr("is unchanged"));
-    EXPECT_TRUE(ReadTextFile(existing_path_).value() == "earlier");
-    EXPECT_TRUE(exists(GetPath("existing.tbi")));
-  })
-      .join();
+    ASSERT_EQ(mount(existing_path_.c_str(), existing_path_.c_str(), nullptr, MS_BIND, nullptr), 0);
+    EXPECT_THAT(OutputFile::Create(existing_path_).status().ToString(),
+                testing::HasSubstr("is a mount point"));
+  };
+  std::thread(create_output).join();
+}
+
+TEST_F(OutputDestinationTest, RefusesWritableFileOfAnotherUser) {
+  ASSERT_EQ(chmod(directory_.GetPath().c_str(), 0777), 0);
+  ASSERT_EQ(chmod(existing_path_.c_str(), 0666), 0);
+  const auto create_output = [this] {
+    setfsuid(1234);  // Applies only to the calling thread.
+    EXPECT_THAT(OutputFile::Create(existing_path_).status().ToString(),
+                testing::HasSubstr("its owner and group"));
+  };
+  std::thread(create_output).join();
 }
 
 TEST_F(OutputDestinationTest, GetsDefaultModeIfTheEarlierFileHasGone) {

@@ -22,12 +22,13 @@ bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& 
 // Returns the paths at which htslib or htsjdk would look for an index of `path`.
 std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 
-// Durably moves the contents of `temporary_path`, which is open as `fd` for reading and writing, to
-// `path`, and deletes `index_paths` just before. An existing file keeps its owner, mode, extended
-// attributes and hard links. If a rename cannot preserve them, the contents are copied. Until that
-// copy is durable, they have a further name, which is printed to standard error. Once
-// the first entry has changed, the death of the calling process does not stop the replacement.
-absl::Status ReplaceFile(int fd, const std::filesystem::path& temporary_path,
+// Gives `target_fd` the owner, mode and extended attributes of the existing file `path`. Fails if
+// `path` is not writable, or if a rename over it would change more than its contents.
+absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd);
+
+// Durably renames `temporary_path` to `path`, and deletes `index_paths` just before. Once the first
+// entry has changed, the death of the calling process does not stop the replacement.
+absl::Status ReplaceFile(const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
                          const std::vector<std::string>& index_paths);
 

@@ -2,9 +2,7 @@
 
 import os
 import resource
-import signal
 import subprocess
-import sys
 
 import pytest
 from local_pool import FLOCKFORK_PATH, wait_until
@@ -27,21 +25,15 @@ def test_killed_job_leaves_no_files(shared_pool, tmp_path):
     wait_until(lambda: {*os.listdir(tmp_path), *os.listdir(tmp_path / "parts")} == expected_names)
 
 
-def test_copy_into_linked_output_finishes_after_a_kill(shared_pool, tmp_path):
-    expected_content = b"a" * (64 << 20) + b"\n"
-    script = "import sys; open(sys.argv[1]).read(); print('a' * (64 << 20))"
-    job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], READS)
-    job.output_path.write_text("earlier")
-    os.link(job.output_path, tmp_path / "link")
-    index_path = tmp_path / "output.tbi"
-    index_path.touch()
-    process = shared_pool.start_command(*job.format_arguments(), cwd=tmp_path)
-    while index_path.exists():
-        assert process.poll() is None or not index_path.exists(), process.communicate()
-    process.send_signal(signal.SIGKILL)
-    process.communicate(timeout=120)
-    assert (tmp_path / "link").read_bytes().startswith(expected_content)
-    assert not list(tmp_path.glob("flockfork-map-*"))
+@pytest.mark.parametrize("name", ["output", "report.json"])
+def test_file_that_a_rename_cannot_replace_is_refused_at_the_start(shared_pool, tmp_path, name):
+    job = MapJob(tmp_path, ["sh", "-c", "touch started; cat {}"], READS)
+    (tmp_path / name).write_text("earlier")
+    os.link(tmp_path / name, tmp_path / "link")
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "further hard links; remove it first" in result.stderr
+    assert (tmp_path / name).read_text() == "earlier"
+    assert set(os.listdir(tmp_path)) == {name, "link", "reads1"}
 
 
 @pytest.mark.parametrize("exit_status", [0, 1])
@@ -128,23 +120,6 @@ def test_merged_fifos_can_be_read_in_lockstep(shared_pool, tmp_path, index_direc
     text = subprocess.check_output(["paste", *paths], text=True, timeout=90)
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 0 and text.count(bases) == 4, stderr
-
-
-def test_interrupted_copy_marks_the_linked_output_as_incomplete(shared_pool, tmp_path):
-    job = MapJob(tmp_path, ["cat", "{}"], READS)
-    job.output_path.write_text("earlier\n" * 100)
-    os.link(job.output_path, tmp_path / "link")
-    source = """#include <sys/syscall.h>
-#include <unistd.h>
-long sendfile(int target_fd, int source_fd, long* offset) {
-  _exit(syscall(SYS_sendfile, target_fd, source_fd, offset, 200));
-}"""
-    command = ["cc", "-x", "c", "-", "-shared", "-fPIC", "-o", tmp_path / "crash.so"]
-    subprocess.run(command, input=source, text=True, check=True)
-    launcher = ("env", f"LD_PRELOAD={tmp_path}/crash.so", FLOCKFORK_PATH)
-    assert job.run_wrapper(shared_pool, *launcher, *job.format_arguments()).returncode == 1
-    assert job.output_path.read_text().startswith("flockfork: this file is incomplete")
-    assert [path.read_text() for path in tmp_path.glob("flockfork-map-*")] == ["".join(READS[0])]
 
 
 def test_failed_allocation_gives_an_error(shared_pool, tmp_path):
