@@ -6,6 +6,7 @@
 #include <absl/strings/strip.h>
 
 #include "genomics/compression/gzip_codec.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
@@ -31,7 +32,7 @@ absl::StatusOr<ExtractedReads> ExtractReads(const proto::ReadExtraction& extract
     const absl::string_view line = lines[line_index];
     if (line.empty()) continue;
     uint32_t flags = 0;
-    if (line[0] != '@') {
+    if (!StartsWithSamHeaderLine({line.data(), line.size()})) {
       const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(line, '\t');
       if (!absl::SimpleAtoi(fields.second, &flags) || ++line_index == lines.size()) {
         return absl::FailedPreconditionError(

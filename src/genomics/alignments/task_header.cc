@@ -5,15 +5,14 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <array>
 #include <string>
 #include <vector>
+
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
 
-constexpr std::array<std::string_view, 5> kSamHeaderTags = {"@HD\t", "@SQ\t", "@RG\t", "@PG\t",
-                                                            "@CO\t"};
 constexpr size_t kMaxQuotedBytes = 120;
 
 struct HeaderLines {
@@ -50,10 +49,8 @@ absl::Status MakeHeaderError(absl::string_view line, const char* problem) {
 
 std::string_view FindHeader(std::string_view text, std::optional<uint64_t> line_count) {
   std::string_view body = text;
-  const auto starts_body = [&body](std::string_view tag) { return body.starts_with(tag); };
   for (uint64_t index = 0; !body.empty(); ++index) {
-    if (line_count ? index == *line_count : std::ranges::none_of(kSamHeaderTags, starts_body))
-      break;
+    if (line_count ? index == *line_count : !StartsWithSamHeaderLine(body)) break;
     body.remove_prefix(std::min(body.find('\n'), body.size() - 1) + 1);
   }
   return text.substr(0, text.size() - body.size());

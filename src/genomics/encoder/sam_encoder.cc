@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "genomics/reads/sam_header_line.h"
+
 namespace flockfork {
 namespace {
 
@@ -73,9 +75,7 @@ absl::StatusOr<proto::EncodingSummary> SamEncoder::FinishText() {
   return std::move(summary_);
 }
 
-bool SamEncoder::IsHeaderLine() const {
-  return is_in_header_ && line_.size() > 3 && line_[0] == '@' && line_[3] == '\t';
-}
+bool SamEncoder::IsHeaderLine() const { return is_in_header_ && StartsWithSamHeaderLine(line_); }
 
 absl::Status SamEncoder::EncodeLine() {
   if (line_.ends_with('\r')) line_.pop_back();

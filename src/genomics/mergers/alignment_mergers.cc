@@ -44,11 +44,7 @@ absl::StatusOr<std::string> ExtractHeaderBlocks(const std::string& content) {
 }  // namespace
 
 absl::StatusOr<std::string> SamMerger::AddContent(std::string content) {
-  size_t offset = 0;
-  while (offset < content.size() && content[offset] == '@') {
-    offset = std::min(content.find('\n', offset), content.size()) + 1;
-  }
-  std::string header = content.substr(0, offset);
+  std::string header(FindHeader(content));
   if (!header_.has_value()) {
     if (!content.empty()) header_ = std::move(header);
     return content;

@@ -1,5 +1,6 @@
 #include "genomics/reads/input_scanner.h"
 
+#include <iostream>
 #include <utility>
 
 namespace flockfork {
@@ -17,6 +18,11 @@ absl::StatusOr<bool> InputScanner::FindRecord() {
   while (true) {
     FF_ASSIGN_OR_RETURN(const bool has_record, parser_->FindRecord());
     if (has_record) break;
+    if (std::exchange(unmarked_bgzf_end_, std::nullopt).has_value()) {
+      std::cerr << absl::StrFormat(
+          "flockfork: warning: %s has no BGZF end-of-file marker, so it may be truncated\n",
+          lanes_[lane_index_]->GetPath());
+    }
     if (lane_index_ + 1 == lanes_.size()) return false;
     FinishSegment();
     StartLane(lane_index_ + 1);

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "genomics/reads/input_format.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
@@ -58,14 +59,21 @@ absl::StatusOr<bool> RecordParser::FindRecord() {
     return MakeRecordError(absl::StrFormat("expected a line that starts with '%c', but found %s",
                                            header_marker_, QuoteLineStart(header_)));
   }
+  if (IsSamHeaderTag(GetTemplateName())) {
+    return MakeRecordError(absl::StrCat("a SAM record of the read named ",
+                                        QuoteLineStart(GetTemplateName()),
+                                        " would be a header line; rename the read"));
+  }
   return true;
 }
 
-// A BGZF writer ends a block where the next line or record does not fit.
+// Unlike a FASTQ record, a FASTA record does not show whether it is complete. A BGZF writer ends a
+// block where the next line does not fit.
 absl::Status RecordParser::CheckFileEnd() const {
   constexpr size_t kMaxBlockBytes = 65280;
   constexpr size_t kLengthMarginBytes = 280;
-  if (IsFasta() && lines_.EndsAtFrameBoundary()) {
+  if (!IsFasta()) return absl::OkStatus();
+  if (lines_.EndsAtFrameBoundary()) {
     return MakeRecordError(absl::StrFormat(
         "the file seems truncated: it ends inside a line after exactly %d bytes of text, where a "
         "compressor ends a frame; if it is complete, decompress it",
@@ -74,9 +82,8 @@ absl::Status RecordParser::CheckFileEnd() const {
   const std::optional<UnmarkedBgzfEnd> end = lines_.GetUnmarkedBgzfEnd();
   if (!end.has_value()) return absl::OkStatus();
   const bool is_block_full =
-      end->block_bytes + max_unit_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
-  // Unlike a FASTQ record, a FASTA record does not show whether it is complete.
-  if (!is_block_full && !(IsFasta() && end->is_inside_line)) return absl::OkStatus();
+      end->block_bytes + max_fasta_line_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
+  if (!is_block_full && !end->is_inside_line) return absl::OkStatus();
   return MakeRecordError(
       "the file seems truncated: it lacks the bgzip end-of-file marker, and ends after a full "
       "block or inside a line; if it is complete, convert it with `gzip -dc`");
@@ -96,12 +103,9 @@ absl::Status RecordParser::CheckFirstHeader() const {
 
 absl::Status RecordParser::ReadRecord(std::string* text) {
   last_record_size_ = {.header_bytes = header_.size()};
-  const uint64_t start_offset = GetOffset();
   AppendText(text, header_, "\n");
   lines_.ConsumeLine();
   FF_RETURN_IF_ERROR(header_marker_ == kFastqMarker ? ReadFastqBody(text) : ReadFastaBody(text));
-  max_unit_bytes_ = std::max(
-      max_unit_bytes_, IsFasta() ? last_record_size_.header_bytes : GetOffset() - start_offset);
   ++record_index_;
   return absl::OkStatus();
 }
@@ -119,8 +123,8 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
     record_bytes = line_end + 1;
   }
   const auto& [header, bases, separator, quality] = lines;
-  if (bases.front() == kFastqMarker || bases.front() == '+' || separator.front() != '+' ||
-      quality.size() != bases.size()) {
+  if (header.starts_with("@@") || bases.front() == kFastqMarker || bases.front() == '+' ||
+      separator.front() != '+' || quality.size() != bases.size()) {
     return false;
   }
   // The text is in the cache of the core that has inflated it.
@@ -129,7 +133,6 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
   }
   if (text != nullptr) text->append(buffer.data(), record_bytes);
   lines_.ConsumeBufferedLines(record_bytes);
-  max_unit_bytes_ = std::max(max_unit_bytes_, record_bytes);
   last_record_size_ = {header.size(), bases.size()};
   ++record_index_;
   return true;
@@ -201,6 +204,7 @@ absl::Status RecordParser::ReadQuality(size_t base_count, size_t sequence_line_c
 }
 
 absl::Status RecordParser::ReadFastaBody(std::string* text) {
+  max_fasta_line_bytes_ = std::max(max_fasta_line_bytes_, last_record_size_.header_bytes);
   std::optional<std::string_view> line;
   for (; (line = lines_.PeekLine()).has_value() && !line->starts_with(kFastaMarker);
        lines_.ConsumeLine()) {
@@ -208,7 +212,7 @@ absl::Status RecordParser::ReadFastaBody(std::string* text) {
     const std::string_view bases = StripTrailingSpace(*line);
     if (!bases.empty()) AppendText(text, bases, "\n");
     last_record_size_.base_count += bases.size();
-    max_unit_bytes_ = std::max(max_unit_bytes_, line->size());
+    max_fasta_line_bytes_ = std::max(max_fasta_line_bytes_, line->size());
   }
   if (!line.has_value()) FF_RETURN_IF_ERROR(CheckFileEnd());
   return lines_.GetStatus().ok() ? absl::OkStatus() : MakeRecordError("");

@@ -67,7 +67,7 @@ class RecordParser {
   char header_marker_ = '\0';  // '@' or '>', as in the first record.
   std::string_view header_;
   RecordSize last_record_size_;
-  size_t max_unit_bytes_ = 0;  // The longest FASTA line or FASTQ record so far.
+  size_t max_fasta_line_bytes_ = 0;
 };
 
 }  // namespace flockfork

@@ -97,6 +97,13 @@ TEST(RecordParserTest, RejectsRecordThatIsCutBetweenBgzfMembers) {
   EXPECT_EQ(NormalizeFile(CompressBgzf(">a\nAC")), ">a\nAC\n");
 }
 
+TEST(RecordParserTest, RefusesReadWithTheNameOfASamHeaderTag) {
+  for (const char* text : {"@a\nA\n+\nI\n@@SQ/1\nA\n+\nI\n", ">@CO x\nA\n"}) {
+    EXPECT_THAT(NormalizeFile(text), HasSubstr("would be a header line"));
+  }
+  EXPECT_EQ(NormalizeFile("@@SQL\nA\n+\nI\n"), "@@SQL\nA\n+\nI\n");
+}
+
 TEST(RecordParserTest, NamesUnsupportedFormats) {
   EXPECT_THAT(NormalizeFile(CompressMember("BZh9")), HasSubstr("compressed with bzip2"));
   EXPECT_THAT(NormalizeFile("\x04\x22\x4d\x18"), HasSubstr("`lz4 -dc`"));

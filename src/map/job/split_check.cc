@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "genomics/reads/sam_header_line.h"
 #include "map/job/output_comparison.h"
 
 namespace flockfork {
@@ -153,9 +154,9 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   if (outputs->whole == outputs->split) return outputs->IsInformative(comparator);
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
   FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
-  result.has_varying_records =
-      std::ranges::any_of(comparator.ListUnmatchedLines(outputs->split, repeated_outputs.split),
-                          [](const OutputLine& line) { return !line.text.starts_with('@'); });
+  result.has_varying_records = std::ranges::any_of(
+      comparator.ListUnmatchedLines(outputs->split, repeated_outputs.split),
+      [](const OutputLine& line) { return !StartsWithSamHeaderLine(line.text); });
   if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole,
                                       outputs->second_task) ||
       !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split,
