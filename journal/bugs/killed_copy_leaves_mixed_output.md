@@ -27,4 +27,9 @@ start, and replaces that line last. The file is then no valid SAM, BAM or gzip. 
 `test_interrupted_copy_marks_the_linked_output_as_incomplete`, seen to fail on the old code. The file is still neither
 the old nor the new one, so the script remains.
 
-No fix is left to try.
+## The fix
+
+The wrong assumption was that the inode had to be kept. The output is now always renamed, and the copy is deleted with its two tests. A file with further hard links, a mount point, and a
+file whose owner or attributes the user cannot reproduce are refused before the program starts. Silently breaking the links was rejected, since the other names would keep outdated alignments.
+
+**Test.** `test_file_that_a_rename_cannot_replace_is_refused_at_the_start`, and the `Refuses` cases of `OutputDestinationTest`.
