@@ -1,13 +1,6 @@
 flockfork_list_sources(command_sources test_sources EXCLUDE shim tracer)
 flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls)
 
-# Empty files whose paths replace {1} and {2} for an input that has no path of its own.
-foreach(suffix 1.fastq 2.fastq 1.fasta 2.fasta)
-  set(name flockforkreads_${suffix})
-  file(GENERATE OUTPUT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} CONTENT "")
-  install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/${name} DESTINATION lib/flockfork)
-endforeach()
-
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources} executable_file.cc)
 # A process has one library for each soname, so a shared library of the shim would replace the

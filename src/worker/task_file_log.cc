@@ -12,7 +12,6 @@
 #include <set>
 
 #include "protocol/map/file_checksum.h"
-#include "protocol/map/substitute_errors.h"
 #include "system/temporary_directories.h"
 
 namespace flockfork {
@@ -189,7 +188,6 @@ absl::StatusOr<std::vector<OpenedFile>> EvaluateTaskFileLog(int log_fd, int64_t 
     const std::string path = source_path.value_or(std::get<0>(key));
     const FileVersion version = ReadFileVersion(AT_FDCWD, path.c_str()).value_or(FileVersion());
     if (!source_path.has_value()) {
-      if (IsSubstituteFile(path)) return MakeMissingShimError("a program that a task starts");
       if (IsPrivateToTask(entry, path, start_time_ns)) continue;
       // The task has hidden an old file from itself, or has created the file that it had missed.
       if (entry.version == FileVersion() && version != FileVersion() &&

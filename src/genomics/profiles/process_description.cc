@@ -12,6 +12,7 @@
 
 #include "base/text_file.h"
 #include "process/mount_table.h"
+#include "protocol/map/substitute_path.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -110,7 +111,9 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
       ReplaceListItems(inputs[index].argument, placeholder, argument);
       if (inputs[index].is_matched_by_spelling) continue;
       for (const std::string& item : SplitArgumentLists(std::array{argument})) {
-        if (equivalent(process.LocateFile(item), inputs[index].absolute_path, error)) {
+        const std::filesystem::path path = process.LocateFile(item);
+        if (inputs[index].is_substitute ? ResolveMissingPath(path) == inputs[index].absolute_path
+                                        : equivalent(path, inputs[index].absolute_path, error)) {
           ReplaceListItems(item, placeholder, argument);
         }
       }

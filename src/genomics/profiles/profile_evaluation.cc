@@ -121,6 +121,11 @@ std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> com
   return command;
 }
 
+bool IsKnownProgram(const std::string& path, const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfileOfPath(path, options);
+  return !profile.split_safe_commands.empty() || !profile.child_process_names.empty();
+}
+
 bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,
                               const ProfileOptions& options) {
   // With --fork-in, the other processes read the stored file through this path.

@@ -9,11 +9,10 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "base/installation.h"
 #include "genomics/alignments/bam_lane.h"
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/profiles/argument_pattern.h"
-#include "protocol/map/substitute_errors.h"
+#include "protocol/map/substitute_path.h"
 
 namespace flockfork {
 namespace {
@@ -24,11 +23,10 @@ bool IsInertInShell(const std::string& path) {
   });
 }
 
-// A program may test that its input exists and is a regular file, on any host.
 std::string GetSubstitutePath(const std::string& path, size_t input_index) {
   const bool is_fasta = MatchesGlob("*.@(fa|fna|faa|fasta)?(.+([a-z0-9]))", path);
-  return GetLibraryDirectory() / absl::StrCat("flockfork/", kSubstituteNamePrefix, "_",
-                                              input_index + 1, is_fasta ? ".fasta" : ".fastq");
+  return absl::StrCat(kSubstituteDirectory, "/", kSubstituteNamePrefix, "_", input_index + 1,
+                      is_fasta ? ".fasta" : ".fastq");
 }
 
 absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size_t input_index) {
@@ -56,15 +54,16 @@ absl::StatusOr<ShimInput> DescribeInput(const std::string& path,
                                         const std::vector<std::string>& arguments) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) return MakeErrnoError("cannot open input %s", path);
+  std::error_code error;
   ShimInput input{.argument = path.starts_with('-') ? "./" + path : path,
                   .absolute_path = std::filesystem::absolute(path).lexically_normal(),
                   .inode = status.st_ino,
                   .size_bytes = status.st_size,
-                  .modify_time_seconds = status.st_mtim.tv_sec};
+                  .modify_time_seconds = status.st_mtim.tv_sec,
+                  .canonical_path = std::filesystem::canonical(path, error)};
   // An all-versus-all comparison names the reads as its reference too, and that must stay whole.
   const std::string file_name = std::filesystem::path(path).filename();
   input.is_matched_by_spelling = std::ranges::any_of(arguments, [&](const std::string& argument) {
-    std::error_code error;
     return std::filesystem::equivalent(argument, path, error) ||
            absl::StrContains(argument, file_name);
   });
@@ -122,19 +121,24 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
       return absl::InvalidArgumentError(absl::StrFormat(
           "both inputs are the file %s; give an interleaved file once", input_paths[0]));
     }
-    if (repeats_first_input || MaySelectDecoderBySuffix(arguments, path, options)) {
+    // A script could pass the first of several lanes to a helper without the shim.
+    const bool hides_lanes = path != input_value && !IsKnownProgram(arguments.at(0), options);
+    if (repeats_first_input || hides_lanes || MaySelectDecoderBySuffix(arguments, path, options)) {
       path = GetSubstitutePath(path, command.inputs.size());
     }
     command.names_whole_inputs &= path == input_value;
     std::vector<std::string> placeholders = {absl::StrCat("{", command.inputs.size() + 1, "}")};
     if (!is_paired) placeholders.insert(placeholders.begin(), "{}");
     FF_RETURN_IF_ERROR(CheckPlaceholderUse(arguments, placeholders, input_value, path));
-    FF_ASSIGN_OR_RETURN(ShimInput input, DescribeInput(path, arguments));
-    input.is_substitute = path == GetSubstitutePath(path, command.inputs.size());
-    if (input.is_substitute) input.reported_size_bytes = SelectReportedSize(input_value);
-    input.is_partial = path != input_value;
-    std::error_code error;
-    input.canonical_path = std::filesystem::canonical(path, error);
+    ShimInput input{.argument = path,
+                    .absolute_path = path,
+                    .is_substitute = true,
+                    .inode = command.inputs.size() + 1,
+                    .size_bytes = SelectReportedSize(input_value),
+                    .canonical_path = path};
+    if (path != GetSubstitutePath(path, command.inputs.size())) {
+      FF_ASSIGN_OR_RETURN(input, DescribeInput(path, arguments));
+    }
     for (const std::string& placeholder : placeholders) {
       replacements.emplace_back(placeholder, input.argument);
     }

@@ -20,10 +20,10 @@ struct ExpandedCommand {
 
 // Replaces {} or {1}, and {2}, in `arguments` with a path for each `--input` value, also inside an
 // argument. That is the path of the first lane, so a SAM header records the command of an
-// equivalent standalone run. An empty file of the installation represents a stream, and a file
-// whose suffix might select a decoder in the program. Removes the options that decompress the
-// input. Fails if an input is not used, or if its placeholder is part of a longer argument, which
-// may be a shell script, and its path has characters that a shell would interpret.
+// equivalent standalone run. A substitute represents a stream, a file whose suffix might select a
+// decoder in the program, and the lanes of an unknown program. Removes the options that decompress
+// the input. Fails if an input is not used, or if its placeholder is part of a longer argument,
+// which may be a shell script, and its path has characters that a shell would interpret.
 absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& arguments,
                                               const std::vector<std::string>& input_values,
                                               const ProfileOptions& options = {});

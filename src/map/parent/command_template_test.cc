@@ -60,6 +60,12 @@ TEST_F(CommandTemplateTest, KeepsCompressionSuffixOnlyForProgramsThatIgnoreIt) {
               EndsWith("/flockforkreads_1.fasta"));
 }
 
+TEST_F(CommandTemplateTest, NamesTheFirstLaneOnlyForAKnownProgram) {
+  EXPECT_EQ(ExpandCommand({"bwa", "{}"}, {"r1.fq,r2.fq"})->arguments[1], "r1.fq");
+  EXPECT_EQ(ExpandCommand({"sh", "-c", "bwa {}"}, {"r1.fq,r2.fq"})->arguments[2],
+            "bwa /proc/flockforkreads_1.fastq");
+}
+
 TEST_F(CommandTemplateTest, NeverInsertsShellSyntaxIntoAScript) {
   EXPECT_THAT(GetError({"sh", "-c", "cat {}"}, {"a b;c.fq"}), HasSubstr("special characters"));
 }

@@ -30,11 +30,10 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
       // A read group's ID, or one of its fields such as SM:NAME.
       const bool is_group_id =
           std::exchange(option, argument) == "--rg-id" || argument.starts_with("--rg-id=");
-      // The substitute's directory is named flockfork.
+      // The substitute's directory is named proc.
       const bool names_directory =
-          MatchesGlob(is_group_id ? "?(*=)flockfork" : "*@(ID|LB|PU|SM):flockfork?([!a-z]*)",
-                      argument) &&
-          !MatchesGlob("*@(:|--rg-id?)flockfork*", command.original_text);
+          MatchesGlob(is_group_id ? "?(*=)proc" : "*@(ID|LB|PU|SM):proc?([!a-z]*)", argument) &&
+          !MatchesGlob("*@(:|--rg-id?)proc*", command.original_text);
       if (names_directory && !command.is_resident) return MakeDerivedPathError(argument);
       const std::string pattern =
           absl::StrCat(is_group_id ? "*" : "*[A-Z][A-Z]:*", kSubstituteNamePrefix, "*");

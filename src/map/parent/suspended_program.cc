@@ -13,7 +13,6 @@
 #include "map/parent/program_inspection.h"
 #include "map/parent/segment_cleanup.h"
 #include "output/stale_logs.h"
-#include "protocol/map/substitute_errors.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -172,10 +171,6 @@ absl::Status SuspendedProgram::ServeConnection(UniqueFd& connection) {
                               std::filesystem::path(socket_.GetPath()).parent_path()));
       break;
     }
-    case Operation::kAnnounceExecution:
-      if (GetParentPid() != 0) return MakeMissingShimError(request.GetText());
-      programs_without_shim_[peer.pid] = request.GetText();
-      break;
     case Operation::kAnnounceSegment:
       break;
     case Operation::kAnnounceFork:
@@ -202,15 +197,12 @@ absl::Status SuspendedProgram::RecordForkPoint(pid_t pid, UniqueFd stdout_read_e
   }
   const std::vector<pid_t> lineage = ListLineage(pid);
   for (const pid_t ancestor_pid : std::span(lineage).subspan(1)) {
-    programs_without_shim_.erase(ancestor_pid);  // It has only passed the path on.
     // The ancestors of an orphan are not the command's.
     if (lineage[0] == getpid() && ancestor_pid != process_.GetPid() &&
         getpgid(ancestor_pid) == ancestor_pid) {
       FF_RETURN_IF_ERROR(process_.AddProcessGroup(ancestor_pid));
     }
   }
-  if (!programs_without_shim_.empty())
-    return MakeMissingShimError(programs_without_shim_.begin()->second);
   parent_stdout_read_end_ = std::move(stdout_read_end);
   state_.UpdateValue([pid](State& state) { state.parent_pid = pid; });
   return absl::OkStatus();

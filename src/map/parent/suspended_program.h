@@ -73,7 +73,6 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   ProcessDescription parent_;  // Set by WaitForForkPoint.
   UniqueFd mount_namespace_;
   UniqueFd root_directory_;
-  std::map<pid_t, std::string> programs_without_shim_;  // From kAnnounceExecution.
   UniqueFd parent_stdout_read_end_;
   std::atomic<uint64_t> fork_point_output_bytes_ = 0;
   // Held from a fork order until its outcome.

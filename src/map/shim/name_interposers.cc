@@ -8,6 +8,7 @@
 #include "map/shim/call_restart.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
+#include "map/shim/substitute_lookup.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -61,7 +62,7 @@ ssize_t InterposeReadLink(const char* path, char* buffer, size_t size) {
   if (result >= 0 && !std::string_view(path).ends_with("malloc.conf")) {
     InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);
   }
-  return result;
+  return CompleteReadLink(result, path);
 }
 
 char* InterposeResolvePath(const char* path, char* buffer) {
@@ -69,7 +70,7 @@ char* InterposeResolvePath(const char* path, char* buffer) {
   static auto* const next_realpath =
       reinterpret_cast<decltype(&InterposeResolvePath)>(dlvsym(RTLD_NEXT, "realpath", "GLIBC_2.3"));
   InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);
-  return next_realpath(path, buffer);
+  return CompleteRealPath(next_realpath(path, buffer), path, buffer);
 }
 
 char* InterposeCheckedResolvePath(const char* path, char* buffer, size_t size) {

@@ -15,7 +15,7 @@
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/python_caller.h"
 #include "map/shim/shim.h"
-#include "map/shim/substitute_size.h"
+#include "map/shim/substitute_lookup.h"
 #include "map/shim/symbol_export.h"
 #include "protocol/file_delegation.h"
 
@@ -107,9 +107,7 @@ int InterposeStatAt(int directory_fd, const char* path, void* status, int flags)
       CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
         return syscall(SYS_newfstatat, fd, name, status, at_flags);
       });
-  auto* const fields = static_cast<struct stat*>(status);
-  if (result == 0) ReplaceSubstituteSize(directory_fd, path, fields->st_mode, fields->st_size);
-  return result;
+  return CompleteStat(result, directory_fd, path, static_cast<struct stat*>(status));
 }
 
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
@@ -118,17 +116,15 @@ int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigne
       CallWithPath(directory_fd, path, flags, [=](int fd, const char* name, int at_flags) {
         return syscall(SYS_statx, fd, name, at_flags, mask, status);
       });
-  auto* const fields = static_cast<struct statx*>(status);
-  if (result == 0) ReplaceSubstituteSize(directory_fd, path, fields->stx_mode, fields->stx_size);
-  return result;
+  return CompleteStat(result, directory_fd, path, static_cast<struct statx*>(status));
 }
 
 int InterposeAccess(const char* path, int mode) {
   const auto check_access = [=](const char* name) {
     return CallWithRestart([=] { return syscall(SYS_access, name, mode); });
   };
-  return ReportLookup(RetryWithSubstitute(check_access(path), path, check_access), AT_FDCWD, path,
-                      /*flags=*/0);
+  const int64_t result = RetryWithSubstitute(check_access(path), path, check_access);
+  return CompleteAccess(ReportLookup(result, AT_FDCWD, path, /*flags=*/0), AT_FDCWD, path, mode);
 }
 
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
@@ -139,7 +135,7 @@ int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
   const int64_t result =
       RetryWithSubstitute(check_access(directory_fd, path), path,
                           [&](const char* name) { return check_access(AT_FDCWD, name); });
-  return ReportLookup(result, directory_fd, path, flags);
+  return CompleteAccess(ReportLookup(result, directory_fd, path, flags), directory_fd, path, mode);
 }
 
 // glibc's own would call a stat that cannot be interposed.

@@ -164,26 +164,10 @@ std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches
     }
     return std::nullopt;
   }
-  const auto names_partial_input = [this](const std::string& argument) {
-    const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, argument.c_str());
-    return input_index.has_value() ? config_.inputs[*input_index].is_partial
-                                   : ContainsPartialInput(config_, argument);
-  };
-  const bool has_partial_input =
-      std::ranges::any_of(program.unobserved_arguments, names_partial_input);
-  if (has_partial_input) {
-    if (clone_pid_ != 0) ReportFailureAndExit(MakeMissingShimError(program.path));
-    map_protocol::Request request{.operation = map_protocol::Operation::kAnnounceExecution};
-    request.SetText(program.path);
-    ExitIfFailed(map_protocol::CallCommand(config_.socket_path, request).status());
-    // It must be a launcher, whose program has the shim. Only a script can name further readers.
-    std::erase_if(program.unobserved_arguments,
-                  [](const std::string& argument) { return !absl::StrContains(argument, ' '); });
-  }
   ExitIfFailed(LogApplicationFile(FileAccess::kRead, program.path.c_str()));
   ExitIfFailed(LogArgumentFiles(program));
   const bool has_log = clone_pid_ != 0 || GetResidentLogPath() != nullptr;
-  if (!program.lacks_shim || !(has_log || has_partial_input)) return std::nullopt;
+  if (!program.lacks_shim || !has_log) return std::nullopt;
   return CreateTracerCall(program, config_.socket_path, arguments, environment);
 }
 
@@ -201,7 +185,7 @@ void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {
 }
 
 void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
-  ExitIfFailed(CheckDerivedPath(config_, directory_fd, path, is_change));
+  ExitIfFailed(CheckDerivedPath(config_, path, is_change));
   if (!is_change || clone_pid_ != 0 || is_forking_ ||
       !absl::StrContains(path, kSubstituteNamePrefix))
     return;
@@ -212,7 +196,7 @@ void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
 UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {
   const std::optional<uint32_t> input_index =
       IsInTask() ? FindInput(directory_fd, path) : std::nullopt;
-  if (!input_index.has_value()) return {};
+  if (!input_index.has_value() || config_.inputs[*input_index].is_substitute) return {};
   const int64_t size_bytes = config_.inputs[*input_index].size_bytes;
   UniqueFd fd(memfd_create("flockfork-input", MFD_CLOEXEC));
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
@@ -223,10 +207,11 @@ UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {
   return fd;
 }
 
-int64_t Shim::GetReportedSize(int directory_fd, const char* path) const {
-  if (std::ranges::none_of(config_.inputs, &ShimInput::is_substitute)) return 0;
-  const std::optional<uint32_t> input_index = FindInput(directory_fd, path);
-  return input_index.has_value() ? config_.inputs[*input_index].reported_size_bytes : 0;
+const ShimInput* Shim::InterceptMissingPath(int directory_fd, const char* path) {
+  const std::optional<uint32_t> input_index = FindSubstitute(config_, directory_fd, path);
+  if (input_index.has_value()) return &config_.inputs[*input_index];
+  CheckPath(directory_fd, path, /*is_change=*/false);
+  return nullptr;
 }
 
 void Shim::InterceptCreateSegment() const {
@@ -246,6 +231,8 @@ bool Shim::IsPlaceholder(int fd) {
 std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) const {
   struct stat status {};
   const bool exists = fstatat(directory_fd, path, &status, 0) == 0;
+  if (const auto index = exists ? std::nullopt : FindSubstitute(config_, directory_fd, path))
+    return index;
   // Paths take precedence, since mates on two file systems can have one inode number.
   for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
     const ShimInput& input = config_.inputs[input_index];

@@ -52,8 +52,9 @@ class Shim {
   // result is invalid for any other path, and outside a task.
   UniqueFd CreateInputStub(int directory_fd, const char* path) const;
 
-  // For stat(2) of the empty file `path`: returns the size that the program gets.
-  int64_t GetReportedSize(int directory_fd, const char* path) const;
+  // Called after a lookup of `path` has given ENOENT. Returns the input that it substitutes, if
+  // any.
+  const ShimInput* InterceptMissingPath(int directory_fd, const char* path);
 
   bool IsInTask() const { return clone_pid_ != 0 && !is_forking_; }
 

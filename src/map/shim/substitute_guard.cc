@@ -1,12 +1,13 @@
 #include "map/shim/substitute_guard.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 
 #include "map/shim/descriptors.h"
-#include "map/shim/executed_program.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/private_heap.h"
 #include "protocol/map/substitute_errors.h"
@@ -17,27 +18,49 @@ namespace {
 
 // A program may look for an index such as INPUT.fai.
 bool MayNameReads(const ShimConfig& config, const std::string& path) {
-  return !ContainsSubstitute(config, path) ||
+  const auto is_prefix = [&path](const ShimInput& input) {
+    return path.starts_with(input.absolute_path);
+  };
+  return std::ranges::none_of(config.inputs, is_prefix) ||
          fnmatch("*.fast[aq]*.f?(ast|n)[aq]?(.*)", path.c_str(), FNM_EXTMATCH) == 0;
+}
+
+bool HasSubstitute(const ShimConfig& config) {
+  return std::ranges::any_of(config.inputs, &ShimInput::is_substitute);
+}
+
+std::filesystem::path ResolvePathAt(int directory_fd, const char* path) {
+  const std::filesystem::path directory =
+      directory_fd == AT_FDCWD ? "." : absl::StrCat("/proc/self/fd/", directory_fd);
+  return ResolveMissingPath(directory / path);
 }
 
 }  // namespace
 
-absl::Status CheckDerivedPath(const ShimConfig& config, int directory_fd, const char* path,
-                              bool is_change) {
-  const auto input = std::ranges::find_if(config.inputs, &ShimInput::is_substitute);
-  if (input == config.inputs.end() ||
-      !(is_change || absl::StrContains(path, kSubstituteNamePrefix))) {
+std::optional<uint32_t> FindSubstitute(const ShimConfig& config, int directory_fd,
+                                       const char* path) {
+  char byte = 0;
+  if (!HasSubstitute(config) || (!absl::StrContains(path, kSubstituteNamePrefix) &&
+                                 readlinkat(directory_fd, path, &byte, 1) < 0)) {
+    return std::nullopt;
+  }
+  const PrivateHeapScope private_heap;
+  const auto input = std::ranges::find(config.inputs, ResolvePathAt(directory_fd, path).native(),
+                                       &ShimInput::absolute_path);
+  if (input == config.inputs.end() || !input->is_substitute) return std::nullopt;
+  return input - config.inputs.begin();
+}
+
+absl::Status CheckDerivedPath(const ShimConfig& config, const char* path, bool is_change) {
+  absl::string_view name = path;
+  if (!HasSubstitute(config) || !absl::ConsumePrefix(&name, kSubstituteDirectory) ||
+      name.rfind('/') != 0) {
     return absl::OkStatus();
   }
   const PrivateHeapScope private_heap;
-  const std::string absolute_path = GetAbsolutePath(directory_fd, path);
-  const std::string directory = input->absolute_path.substr(0, input->absolute_path.rfind('/') + 1);
-  if (!absolute_path.starts_with(directory) || absolute_path == directory ||
-      (!is_change && !MayNameReads(config, absolute_path))) {
-    return absl::OkStatus();
-  }
-  return MakeDerivedPathError(absolute_path);
+  const bool is_mate_file =
+      absl::StrContains(name, kSubstituteNamePrefix) && MayNameReads(config, path);
+  return is_change || is_mate_file ? MakeDerivedPathError(path) : absl::OkStatus();
 }
 
 absl::Status CheckDerivedName(const ShimConfig& config, int directory_fd, const char* path,
@@ -61,19 +84,6 @@ absl::Status CheckDerivedName(const ShimConfig& config, int directory_fd, const 
   const bool is_temporary = std::ranges::any_of(ListTemporaryDirectories(), contains_path);
   if (is_temporary || std::ranges::any_of(log_patterns, matches_name)) return absl::OkStatus();
   return MakeDerivedPathError(absolute_path);
-}
-
-bool ContainsSubstitute(const ShimConfig& config, std::string_view argument) {
-  return std::ranges::any_of(config.inputs, [argument](const ShimInput& input) {
-    return input.is_substitute && argument.find(input.absolute_path) != std::string_view::npos;
-  });
-}
-
-bool ContainsPartialInput(const ShimConfig& config, const std::string& argument) {
-  return ContainsSubstitute(config, argument) ||
-         std::ranges::any_of(config.inputs, [&](const ShimInput& input) {
-           return input.is_partial && SplitIntoPaths(argument).contains(input.argument);
-         });
 }
 
 }  // namespace flockfork

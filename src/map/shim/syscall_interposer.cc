@@ -10,7 +10,7 @@
 #include "map/shim/failed_lookup.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
-#include "map/shim/substitute_size.h"
+#include "map/shim/substitute_lookup.h"
 #include "map/shim/symbol_export.h"
 
 namespace flockfork {
@@ -86,14 +86,10 @@ Word InterposeSyscall(Word number, Word first, Word second, Word third, Word fou
     case SYS_faccessat2:
     case SYS_newfstatat:
       return ReportLookupAt(CallWithRestart(call), first, second, fourth);
-    case SYS_statx: {
-      const Word result = ReportLookupAt(call(), first, second, third);
-      if (auto* const fields = reinterpret_cast<struct statx*>(fifth); result == 0) {
-        ReplaceSubstituteSize(static_cast<int>(first), ConvertToPath(second), fields->stx_mode,
-                              fields->stx_size);
-      }
-      return result;
-    }
+    case SYS_statx:
+      return CompleteStat(static_cast<int>(ReportLookupAt(call(), first, second, third)),
+                          static_cast<int>(first), ConvertToPath(second),
+                          reinterpret_cast<struct statx*>(fifth));
     case SYS_chmod:
     case SYS_fchmodat:
     case SYS_getdents:

@@ -17,7 +17,6 @@
 #include "map/shim/loaded_file_log.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/shim_config.h"
-#include "protocol/map/substitute_errors.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -26,26 +25,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kShimSuffix[] = "/libflockfork_map.so";
-
-// The size field of a successful stat(2) of a substitute, and the value that it gets.
-struct SizeReplacement {
-  uint64_t address = 0;
-  int64_t size_bytes = 0;
-};
-
-const ShimConfig& GetShimConfig() {
-  static const auto* const config = new ShimConfig(ImportShimConfig().value_or(ShimConfig()));
-  return *config;
-}
-
-bool IsPartialInput(const std::string& path) {
-  return IsSubstituteFile(path) ||
-         std::ranges::any_of(GetShimConfig().inputs, [&](const ShimInput& input) {
-           std::error_code error;
-           return input.is_partial && !input.is_matched_by_spelling &&
-                  fs::equivalent(path, input.absolute_path, error);
-         });
-}
 
 // One system call, before the kernel executes it.
 class TracedCall {
@@ -104,24 +83,6 @@ class TracedCall {
       default:
         return absl::OkStatus();
     }
-  }
-
-  std::optional<SizeReplacement> FindSizeReplacement(uint64_t number,
-                                                     const uint64_t* arguments) const {
-    const bool has_directory = number == SYS_newfstatat || number == SYS_statx;
-    if (!has_directory && number != SYS_stat && number != SYS_lstat) return std::nullopt;
-    for (const ShimInput& input : GetShimConfig().inputs) {
-      if (!input.is_substitute) continue;
-      const std::string path = has_directory
-                                   ? ReadPath(static_cast<int>(arguments[0]), arguments[1])
-                                   : ReadPath(AT_FDCWD, arguments[0]);
-      if (std::error_code error; !fs::equivalent(path, input.absolute_path, error)) continue;
-      const uint64_t address =
-          number == SYS_statx ? arguments[4] + offsetof(struct statx, stx_size)
-                              : arguments[has_directory ? 2 : 1] + offsetof(struct stat, st_size);
-      return SizeReplacement{address, input.reported_size_bytes};
-    }
-    return std::nullopt;
   }
 
  private:
@@ -188,8 +149,6 @@ class TracedCall {
       if ((flags & (O_DIRECTORY | O_NOFOLLOW | O_PATH)) == O_DIRECTORY) return LogListing(path);
     } else if (fs::is_directory(path, error) && (flags & (O_ACCMODE | O_PATH)) == O_RDONLY) {
       FF_RETURN_IF_ERROR(LogListing(path));  // getdents(2) has no path as the program wrote it.
-    } else if ((flags & O_PATH) == 0 && !FindClonePid().has_value() && IsPartialInput(path)) {
-      return MakeMissingShimError(ReadExecutablePath());
     }
     return LogFileOpen(AT_FDCWD, path.c_str(), static_cast<int>(flags));
   }
@@ -211,19 +170,9 @@ class TracedCall {
 bool InspectSystemCall(pid_t tid, const std::string& socket_path) {
   __ptrace_syscall_info information{};
   ptrace(PTRACE_GET_SYSCALL_INFO, tid, sizeof information, &information);
-  static auto* const replacements_by_tid = new std::map<pid_t, SizeReplacement>;
-  // lstat(2) of a link keeps the link's size.
-  if (const auto entry = replacements_by_tid->extract(tid);
-      !entry.empty() && information.op == PTRACE_SYSCALL_INFO_EXIT && information.exit.rval == 0 &&
-      ptrace(PTRACE_PEEKDATA, tid, entry.mapped().address, nullptr) == 0) {
-    ptrace(PTRACE_POKEDATA, tid, entry.mapped().address, entry.mapped().size_bytes);
-  }
   if (information.op != PTRACE_SYSCALL_INFO_ENTRY || information.arch != AUDIT_ARCH_X86_64)
     return true;
   TracedCall call(tid);
-  if (const auto replacement =
-          call.FindSizeReplacement(information.entry.nr, information.entry.args))
-    replacements_by_tid->emplace(tid, *replacement);
   const absl::Status status = call.LogCall(information.entry.nr, information.entry.args);
   if (status.ok()) return !call.NeedsDetachment();
   ptrace(PTRACE_SETOPTIONS, tid, nullptr, intptr_t{PTRACE_O_EXITKILL});

@@ -24,8 +24,6 @@ enum class Operation : uint32_t {
   kGetPolicy = 1,
   // Like kGetPolicy, for a process that opens an input, whatever its arguments are.
   kGetPolicyAtOpen = 5,
-  // The calling process executes the program `text` without the shim, and passes it a substitute.
-  kAnnounceExecution = 6,
   // The calling process creates a System V shared memory segment.
   kAnnounceSegment = 7,
   // The program is at its fork point. Carries a descriptor that the command keeps open.

@@ -13,7 +13,7 @@ constexpr char kConfigVariable[] = "FLOCKFORK_MAP_CONFIG_V3";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimInput, argument, absolute_path, is_matched_by_spelling,
                                    is_substitute, inode, size_bytes, modify_time_seconds,
-                                   is_partial, canonical_path, reported_size_bytes)
+                                   canonical_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShimConfig, inputs, socket_path, stdout_device, stdout_inode,
                                    working_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPolicy, input_policy, refusal_reason, log_file_patterns,

@@ -54,16 +54,13 @@ struct ShimInput {
   // Set if the command also names the file literally, as its reference. Only opens of `argument`
   // are then opens of the input. Otherwise any path to the file is.
   bool is_matched_by_spelling = false;
-  bool is_substitute = false;  // The file is an empty one of the installation.
+  bool is_substitute = false;  // See protocol/map/substitute_path.h.
   // These identify the file on every host. A device number does not, because each client of a
   // network file system assigns its own.
   uint64_t inode = 0;
   int64_t size_bytes = 0;
   int64_t modify_time_seconds = 0;
-  bool is_partial =
-      false;  // The file lacks records: it is a substitute, or the first of several lanes.
   std::string canonical_path;
-  int64_t reported_size_bytes = 0;  // What stat(2) gives the program for a substitute.
 };
 
 // Passed from the command to the shim in each process of the program, through the environment.
