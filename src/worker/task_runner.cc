@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/alignments/tagged_reads.h"
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
 #include "protocol/map/channel_protocol.h"
@@ -59,7 +60,11 @@ class TaskExecution {
     texts_ = std::move(texts);
     encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess(file_mode));
-    if (input.has_encoding()) FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
+    if (input.has_encoding()) {
+      FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
+    } else {
+      TakeTaggedReads(texts_);  // Of a sample for the split check.
+    }
     TimePoint inspection_time = Clock::now() + kInspectionInterval;
     while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
       FF_RETURN_IF_ERROR(HandleEvents());
@@ -117,7 +122,8 @@ class TaskExecution {
     }
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     return encoder_process_.StartEncoder(request, std::exchange(stdout_, std::move(pipe.read_end)),
-                                         pipe.write_end.Get(), run_file_fd);
+                                         pipe.write_end.Get(), run_file_fd,
+                                         TakeTaggedReads(texts_));
   }
 
   absl::Status HandleEvents() {

@@ -1,6 +1,7 @@
 """Unaligned BAM as the input of `flockfork map`."""
 
 import itertools
+import random
 import subprocess
 
 import map_jobs
@@ -99,3 +100,149 @@ def test_file_that_changes_during_the_job_is_refused(shared_pool, tmp_path):
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 1 and "the file was modified" in stderr
     job.assert_no_output_remains()
+
+
+def write_tagged_bam(job, name, records, read_groups=("ID:a\tSM:s",)):
+    """Each of `records` has a name, flags, bases and a list of tags."""
+    lines = [f"@RG\t{read_group}" for read_group in read_groups]
+    for read_name, flags, bases, tags in records:
+        fields = [read_name, str(flags), *"*00**00", bases, "I" * len(bases), *tags]
+        lines.append("\t".join(fields))
+    (job.directory / "reads.sam").write_text("\n".join(lines) + "\n")
+    run_script(job, f"samtools view -b -o {name} reads.sam")
+
+
+def list_tags(read_name, mate_number):
+    group_id = "ab"[int(read_name[4:]) % 2]
+    return [f"RG:Z:{group_id}", f"RX:Z:{read_name} {mate_number}", "XM:Z:AC", "ts:i:9", "ML:B:C,1,2"]
+
+
+def create_tagged_job(directory, command, input_count):
+    job = MapJob(directory, command, MATES)
+    records = []
+    for record in INTERLEAVED[0]:
+        header, bases, _, _ = record.split()
+        name, mate_number = header[1:].split("/")
+        stale_tags = "NM:i:77 MD:Z:77 SA:Z:77 XS:i:77 XA:Z:77 ms:i:77".replace("77", "7777").split()
+        tags = list_tags(name, mate_number) + stale_tags
+        records.append((name, 77 if mate_number == "1" else 141, bases, tags))
+    write_tagged_bam(job, "reads.bam", records, ["ID:a\tSM:s", "ID:b\tSM:s"])
+    job.input_names = ["reads.bam"] * input_count
+    return job
+
+
+def run_to_file(pool, job, name, *options, check=True):
+    arguments = [word for word in job.format_arguments(*options) if word != "--output=output"]
+    arguments.insert(1, f"--output={name}")
+    return pool.run_command(*arguments, cwd=job.directory, check=check)
+
+
+def read_sam(job, name="output"):
+    """Returns the @RG lines, and the fields of each record."""
+    lines = run_script(job, f"samtools view -h {name}").splitlines()
+    records = [line.split("\t") for line in lines if not line.startswith("@")]
+    return [line for line in lines if line.startswith("@RG")], records
+
+
+@pytest.mark.parametrize(
+    "name, input_count, output_name, options",
+    [
+        ("minimap2", 2, "out.sam", []),
+        ("minimap2", 1, "out.sam.gz", []),
+        ("minimap2", 2, "out.bam", ["--sort"]),
+        ("bwa", 2, "out.bam", []),
+        ("bwa", 1, "out.sam", []),  # The records have neither mate flags nor suffixes.
+        ("bowtie2", 1, "out.sam", []),
+        ("hisat2", 2, "out.sam", []),
+        ("STAR", 2, "out.sam", []),
+    ],
+)
+def test_records_keep_the_tags_of_their_reads(
+    shared_pool, tmp_path, index_directory, name, input_count, output_name, options
+):
+    command = get_aligner_command(name, index_directory, is_paired=input_count == 2)
+    job = create_tagged_job(tmp_path, command, input_count)
+    run_to_file(shared_pool, job, output_name, *options)
+    read_groups, records = read_sam(job, output_name)
+    assert read_groups == ["@RG\tID:a\tSM:s", "@RG\tID:b\tSM:s"]
+    assert len(records) >= len(INTERLEAVED[0])
+    for fields in records:
+        read_name, bases = fields[0].split("/")[0], fields[9]
+        if int(fields[1]) & 16:
+            bases = bases[::-1].translate(str.maketrans("ACGT", "TGCA"))
+        mate_number = 1 if bases in MATES[0][int(read_name[4:])] else 2
+        assert fields[-5:] == list_tags(read_name, mate_number)
+        assert not any(tag.endswith(":7777") for tag in fields[11:])
+
+
+@pytest.mark.parametrize(
+    "options, arguments", [(["--read-group=@RG\\tID:new"], []), ([], ["-R", "@RG\\tID:new"])]
+)
+def test_other_read_groups_replace_those_of_the_input(
+    shared_pool, tmp_path, index_directory, options, arguments
+):
+    command = get_aligner_command("minimap2", index_directory) + arguments
+    job = create_tagged_job(tmp_path, command, input_count=1)
+    job.run_map(shared_pool, *options)
+    read_groups, records = read_sam(job)
+    assert read_groups == ["@RG\tID:new"] and records
+    for fields in records:
+        assert [tag for tag in fields if tag.startswith("RG:")] == ["RG:Z:new"]
+        assert "XM:Z:AC" in fields
+
+
+@pytest.mark.parametrize("arguments, has_all_bases", [([], False), (["-y"], False), (["-Y"], True)])
+def test_base_modifications_need_all_bases(shared_pool, tmp_path, arguments, has_all_bases):
+    genome = "".join(random.Random(1).choices("ACGT", k=50_000))
+    (tmp_path / "genome.fa").write_text(f">chr\n{genome}\n")
+    job = MapJob(tmp_path, ["minimap2", "-ax", "map-ont", *arguments, "genome.fa", "{}"], ([],))
+    tags = ["MM:Z:C+m?,0,1;", "ML:B:C,250,3", "MN:i:5000", "qs:f:12.5"]
+    write_tagged_bam(job, "reads1", [("chimera", 4, genome[40_000:43_000] + genome[:2000], tags)])
+    job.run_map(shared_pool)
+    _, (primary, supplementary) = read_sam(job)
+    assert [tag for tag in primary if tag in tags] == tags
+    assert [tag for tag in supplementary if tag in tags] == (tags if has_all_bases else tags[3:])
+
+
+def get_sam_command(name="substr($1, 2)", tags=""):
+    script = f"""NR % 4 == 1 {{ name = {name} }}
+NR % 4 == 2 {{ print name "\\t4\\t*\\t0\\t0\\t*\\t*\\t0\\t0\\t" $0 "\\t*{tags}" }}"""
+    return ["awk", script, "{}"]
+
+
+def test_lanes_can_repeat_a_name_and_the_program_can_replace_a_tag(shared_pool, tmp_path):
+    job = MapJob(tmp_path, get_sam_command(tags="\\tBC:Z:new"), (["@r\tRX:Z:0\nAC\n+\nII\n"],))
+    for number in "12":
+        write_tagged_bam(job, number, [("r", 4, "AC", ["BC:Z:old", f"RX:Z:{number}"])])
+    job.input_names = ["1,reads1,2"]
+    job.run_map(shared_pool)
+    tags = [line.split("\t")[11:] for line in job.read_output_lines()]
+    assert tags == [["BC:Z:new", "RX:Z:1"], ["BC:Z:new"], ["BC:Z:new", "RX:Z:2"]]
+
+
+@pytest.mark.parametrize("command", ["cat {}", "minimap2 -x sr REF/genome.mmi {}"])
+def test_output_other_than_sam_gets_no_tags(shared_pool, tmp_path, index_directory, command):
+    command = command.replace("REF", str(index_directory))
+    job = create_tagged_job(tmp_path, command.split(), input_count=1)
+    job.run_map(shared_pool)
+    expected_text = run_script(job, "samtools fastq reads.bam | " + command.format("-"))
+    assert job.output_path.read_text() == expected_text != ""
+
+
+def test_job_that_would_lose_tags_is_refused(shared_pool, tmp_path, index_directory):
+    job = create_tagged_job(tmp_path, get_sam_command(name='"renamed"'), input_count=1)
+    assert "which matches no read" in job.run_map(shared_pool, check=False).stderr
+    job.command = ["STAR", "--genomeDir", str(index_directory / "star"), "--readFilesIn", "{}"]
+    assert "use --outStd SAM" in job.run_map(shared_pool, check=False).stderr
+    job.assert_no_output_remains()
+
+
+def test_lanes_need_distinct_ids_for_different_read_groups(shared_pool, tmp_path, index_directory):
+    job = MapJob(tmp_path, get_aligner_command("minimap2", index_directory), ([],))
+    for sample in "12":
+        write_tagged_bam(job, sample, [("r", 4, "ACGT", ["RG:Z:a"])], [f"ID:a\tSM:{sample}"])
+    job.input_names = ["1,2"]
+    assert "different read groups with ID:a" in job.run_map(shared_pool, check=False).stderr
+    job.input_names = ["1,1"]
+    job.run_map(shared_pool)
+    assert read_sam(job)[0] == ["@RG\tID:a\tSM:1"]

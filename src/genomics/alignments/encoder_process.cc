@@ -38,7 +38,8 @@ EncoderProcess::~EncoderProcess() {
 }
 
 absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, UniqueFd input,
-                                          int output_fd, int run_file_fd) {
+                                          int output_fd, int run_file_fd,
+                                          std::string_view tagged_reads) {
   std::vector<std::string> command = GetEncoderCommand();
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
@@ -50,6 +51,9 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
       lseek(request_file.Get(), 0, SEEK_SET) != 0) {
     return MakeErrnoError("cannot write the request for flockfork-encode");
   }
+  const UniqueFd reads_file(memfd_create("tagged-reads", MFD_CLOEXEC));
+  if (!reads_file.IsValid()) return MakeErrnoError("memfd_create failed");
+  FF_RETURN_IF_ERROR(WriteFully(reads_file.Get(), std::as_bytes(std::span(tagged_reads))));
 
   // An inherited SIG_IGN would discard the exit status.
   signal(SIGCHLD, SIG_DFL);
@@ -61,8 +65,10 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   posix_spawn_file_actions_adddup2(&actions, request_file.Get(), kEncodingRequestFd);
   // Copies, since the previous actions can replace the originals.
   const UniqueFd extracted_files(fcntl(extracted_files_.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
+  const UniqueFd reads(fcntl(reads_file.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
   const UniqueFd run_file(fcntl(run_file_fd, F_DUPFD_CLOEXEC, kRunFileFd));
   posix_spawn_file_actions_adddup2(&actions, extracted_files.Get(), kExtractedFilesFd);
+  posix_spawn_file_actions_adddup2(&actions, reads.Get(), kTaggedReadsFd);
   if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
   posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
   std::vector<char*> arguments(command.size() + 1);

@@ -25,7 +25,7 @@ class EncoderProcess {
   // Converts `input` into `output_fd`, as `request` says. `input` stays open, so
   // that the encoder's error is not hidden by a SIGPIPE of the program.
   absl::Status StartEncoder(const EncodingRequest& request, UniqueFd input, int output_fd,
-                            int run_file_fd = -1);
+                            int run_file_fd = -1, std::string_view tagged_reads = {});
 
   // Makes writes to the input fail once the encoder has exited.
   void CloseInput() { input_.Reset(); }

@@ -9,8 +9,10 @@ namespace flockfork {
 inline constexpr int kEncodingRequestFd = 3;
 // It writes the files of read_extraction to this one, in the form of map/task_output.h.
 inline constexpr int kExtractedFilesFd = 4;
+// It reads the result of TakeTaggedReads from this one.
+inline constexpr int kTaggedReadsFd = 5;
 // In the sort step WRITE_RUNS, it appends the runs to this one.
-inline constexpr int kRunFileFd = 5;
+inline constexpr int kRunFileFd = 6;
 
 using proto::EncodingRequest;
 using OutputFormat = EncodingRequest::Format;

@@ -162,9 +162,14 @@ absl::StatusOr<std::string> OutputEncoding::EncodeText(EncodingRequest request,
 
 absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text) {
   UniqueFd input(memfd_create("encoder-input", MFD_CLOEXEC));
-  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
-  if (!input.IsValid() || !output.IsValid()) return MakeErrnoError("memfd_create failed");
+  if (!input.IsValid()) return MakeErrnoError("memfd_create failed");
   FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(text))));
+  return RunEncoder(request, std::move(input));
+}
+
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input) {
+  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
+  if (!output.IsValid()) return MakeErrnoError("memfd_create failed");
   EncoderProcess process;
   FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(input), output.Get()));
   FF_RETURN_IF_ERROR(process.WaitForExit());

@@ -26,7 +26,8 @@ class OutputEncoding {
 
   // Returns false if the output is the program's own bytes, which OutputMerger joins.
   bool IsEnabled() const {
-    return IsCompressed() || !read_groups_.empty() || request_.has_read_extraction();
+    return IsCompressed() || !read_groups_.empty() || request_.has_read_extraction() ||
+           request_.keeps_input_tags();
   }
   // Returns whether each task must be within one lane.
   bool HasSeveralReadGroups() const { return request_.read_group_lines().size() > 1; }
@@ -43,6 +44,12 @@ class OutputEncoding {
   void SetReadExtraction(proto::ReadExtraction extraction) {
     if (extraction.files().empty() && !extraction.omits_unaligned_records()) return;
     *request_.mutable_read_extraction() = std::move(extraction);
+  }
+
+  // Makes SAM output keep the tags of BAM lanes, and their `read_group_lines`.
+  void EnableBamInput(const std::vector<std::string>& read_group_lines) {
+    request_.set_keeps_input_tags(true);
+    for (const std::string& line : read_group_lines) request_.add_input_read_group_lines(line);
   }
 
   // Call it before AddRequest, with what the program wrote before the fork.
@@ -83,5 +90,6 @@ class OutputEncoding {
 
 // Runs the encoder on this host for `request`, and returns its output for `text`.
 absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text);
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input);
 
 }  // namespace flockfork

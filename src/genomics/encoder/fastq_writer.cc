@@ -2,12 +2,16 @@
 
 #include <htslib/sam.h>
 
+#include <iostream>
 #include <memory>
+
+#include "genomics/alignments/tagged_reads.h"
 
 namespace flockfork {
 namespace {
 
 using HtsFile = std::unique_ptr<htsFile, decltype(&hts_close)>;
+using BamHeader = std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)>;
 using BamRecord = std::unique_ptr<bam1_t, decltype(&bam_destroy1)>;
 
 constexpr int kMateFlags = BAM_FREAD1 | BAM_FREAD2;
@@ -68,7 +72,38 @@ class MateChecker {
   std::string unpaired_name_;
 };
 
+// Makes kTagMarker the first tag of `record`, if that has any.
+absl::Status InsertTagMarker(bam1_t* record) {
+  const auto tag_bytes = static_cast<int>(bam_get_l_aux(record));
+  if (tag_bytes == 0) return absl::OkStatus();
+  const std::string value(kTagMarker.substr(kTagMarker.rfind(':') + 1));
+  if (bam_aux_append(record, &kTagMarker[1], 'Z', static_cast<int>(value.size() + 1),
+                     reinterpret_cast<const uint8_t*>(value.c_str())) != 0) {
+    return MakeErrnoError("bam_aux_append failed");
+  }
+  uint8_t* const tags = bam_get_aux(record);
+  std::rotate(tags, tags + tag_bytes, record->data + record->l_data);
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+absl::Status PrintReadGroups() {
+  const HtsFile input(hts_open("-", "r"), hts_close);
+  if (input == nullptr) return MakeErrnoError("hts_open failed");
+  const BamHeader header(sam_hdr_read(input.get()), sam_hdr_destroy);
+  const int line_count = header == nullptr ? -1 : sam_hdr_count_lines(header.get(), "RG");
+  if (line_count < 0) return absl::DataLossError("the BAM header is corrupt");
+  for (int index = 0; index < line_count; ++index) {
+    kstring_t line{};
+    if (sam_hdr_find_line_pos(header.get(), "RG", index, &line) != 0) {
+      return MakeErrnoError("cannot read @RG line %d", index + 1);
+    }
+    std::cout << ks_str(&line) << '\n';
+    ks_free(&line);
+  }
+  return std::cout.flush() ? absl::OkStatus() : MakeErrnoError("cannot write the @RG lines");
+}
 
 absl::Status ConvertBamToFastq(MateSelection selection) {
   const HtsFile input(hts_open("-", "r"), hts_close);
@@ -78,8 +113,8 @@ absl::Status ConvertBamToFastq(MateSelection selection) {
     return absl::DataLossError("the BAM file is truncated: it has no end marker");
   }
   hts_set_opt(output.get(), FASTQ_OPT_RNUM, 1);
-  const std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header(sam_hdr_read(input.get()),
-                                                                      sam_hdr_destroy);
+  hts_set_opt(output.get(), FASTQ_OPT_AUX, nullptr);  // Selects all tags.
+  const BamHeader header(sam_hdr_read(input.get()), sam_hdr_destroy);
   if (header == nullptr) return absl::DataLossError("the BAM header is corrupt");
 
   BamRecord record(bam_init1(), bam_destroy1);
@@ -106,6 +141,7 @@ absl::Status ConvertBamToFastq(MateSelection selection) {
         (mate_flag == BAM_FREAD1 ? EncodingRequest::SECOND_MATES : EncodingRequest::FIRST_MATES)) {
       continue;
     }
+    FF_RETURN_IF_ERROR(InsertTagMarker(record.get()));
     if (mate_flag != BAM_FREAD1 || checker.IsMatePending() ||
         selection != EncodingRequest::ALL_MATES) {
       record.swap(delayed_record);

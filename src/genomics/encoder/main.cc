@@ -11,6 +11,7 @@
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/range_merger.h"
 #include "genomics/encoder/sam_encoder.h"
+#include "genomics/reads/sam_header_line.h"
 #include "protocol/map/message_trailer.h"
 #include "protocol/map/task_output.h"
 
@@ -55,22 +56,9 @@ absl::StatusOr<std::string> ReadTaskText(const EncodingRequest& request) {
   return std::move(reads.sam);
 }
 
-absl::StatusOr<proto::EncodingSummary> EncodeSam(const EncodingRequest& request,
-                                                 std::string_view parent_text,
-                                                 RunWriter* run_writer, BGZF* output) {
-  SamEncoder encoder(request, output, run_writer);
-  FF_RETURN_IF_ERROR(encoder.AppendParentText(parent_text));
-  if (request.has_read_extraction()) {
-    FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request));
-    FF_RETURN_IF_ERROR(encoder.AppendText(task_text));
-  } else {
-    FF_RETURN_IF_ERROR(ReadStandardInput(std::bind_front(&SamEncoder::AppendText, &encoder)));
-  }
-  return encoder.FinishText();
-}
-
 absl::StatusOr<proto::EncodingSummary> EncodeText(const EncodingRequest& request,
-                                                  std::string_view parent_text, BGZF* output) {
+                                                  std::string_view parent_text,
+                                                  std::string_view task_text, BGZF* output) {
   size_t skipped_bytes = request.is_first_task() ? 0 : SIZE_MAX;  // Of each write.
   const auto write_text = [&](std::string_view text) {
     text.remove_prefix(std::min(skipped_bytes, text.size()));
@@ -83,7 +71,6 @@ absl::StatusOr<proto::EncodingSummary> EncodeText(const EncodingRequest& request
   if (request.has_header_line_count()) header_line_count = request.header_line_count();
   OutputMerger merger(write_text, header_line_count);
   FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
-  FF_ASSIGN_OR_RETURN(const std::string task_text, ReadTaskText(request));
   const std::string_view header = merger.FindTaskHeader(task_text);
   if (!request.is_first_task()) skipped_bytes = header.size();
   FF_RETURN_IF_ERROR(merger.AppendTaskOutput(task_text));
@@ -91,6 +78,33 @@ absl::StatusOr<proto::EncodingSummary> EncodeText(const EncodingRequest& request
   summary.set_header(header.data(), header.size());
   summary.set_has_output(!task_text.empty());
   return summary;
+}
+
+bool StartsWithSam(std::string_view parent_text, std::string_view task_text) {
+  std::string line(parent_text.substr(0, parent_text.find('\n')));
+  if (line.size() == parent_text.size()) line += TakeField(task_text, '\n');
+  return StartsWithSamHeaderLine(line) || SplitSamRecord(line).has_value();
+}
+
+absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest& request,
+                                                           std::string_view parent_text,
+                                                           RunWriter* run_writer, BGZF* output) {
+  FF_ASSIGN_OR_RETURN(const std::string tagged_reads,
+                      ReadTextFile(absl::StrCat("/proc/self/fd/", kTaggedReadsFd), SSIZE_MAX));
+  std::optional<std::string> task_text;  // Absent if the text can be encoded as it arrives.
+  if (!IsSamRequest(request) || request.has_read_extraction()) {
+    FF_ASSIGN_OR_RETURN(task_text, ReadTaskText(request));
+    if (!IsSamRequest(request) &&
+        !(request.keeps_input_tags() && StartsWithSam(parent_text, *task_text))) {
+      return EncodeText(request, parent_text, *task_text, output);
+    }
+  }
+  SamEncoder encoder(request, output, run_writer, tagged_reads);
+  FF_RETURN_IF_ERROR(encoder.AppendParentText(parent_text));
+  const auto append_text = std::bind_front(&SamEncoder::AppendText, &encoder);
+  FF_RETURN_IF_ERROR(task_text.has_value() ? append_text(*task_text)
+                                           : ReadStandardInput(append_text));
+  return encoder.FinishText();
 }
 
 absl::Status WriteStandardOutput(OutputFormat format,
@@ -121,6 +135,7 @@ absl::Status EncodeTaskOutput() {
   }
   if (request.fastq_mates() != EncodingRequest::NO_MATES)
     return ConvertBamToFastq(request.fastq_mates());
+  if (request.prints_read_groups()) return PrintReadGroups();
   if (request.sort_step() == EncodingRequest::MERGE) return MergeRange();
   if (request.sort_step() == EncodingRequest::INDEX) return BuildIndex();
   FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output()));
@@ -131,9 +146,8 @@ absl::Status EncodeTaskOutput() {
       request.sort_step() == EncodingRequest::WRITE_RUNS ? std::make_unique<RunWriter>() : nullptr;
   proto::EncodingSummary summary;
   const auto write_content = [&](BGZF* output) -> absl::Status {
-    FF_ASSIGN_OR_RETURN(summary, IsSamRequest(request)
-                                     ? EncodeSam(request, parent_text, run_writer.get(), output)
-                                     : EncodeText(request, parent_text, output));
+    FF_ASSIGN_OR_RETURN(summary,
+                        EncodeProgramOutput(request, parent_text, run_writer.get(), output));
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(WriteStandardOutput(request.format(), write_content));

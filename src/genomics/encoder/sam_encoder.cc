@@ -1,43 +1,25 @@
 #include "genomics/encoder/sam_encoder.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
-#include <array>
+#include <set>
 
 #include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
 
-using MandatoryFields = std::array<std::string_view, 11>;
-constexpr std::array<size_t, 4> kUnsignedFieldIndexes = {1, 3, 4, 7};  // FLAG, POS, MAPQ, PNEXT.
-constexpr size_t kReferenceNameIndex = 2;
-constexpr size_t kMateReferenceNameIndex = 6;
-constexpr size_t kTemplateLengthIndex = 8;
 constexpr std::string_view kReadGroupPrefix = "\tRG:Z:";
 constexpr size_t kMaxQuotedBytes = 60;
 
-absl::StatusOr<MandatoryFields> SplitRecord(const std::string& line) {
-  MandatoryFields fields;
-  std::string_view remainder = line;
-  for (std::string_view& field : fields) {
-    field = remainder.substr(0, remainder.find('\t'));
-    remainder.remove_prefix(std::min(field.size() + 1, remainder.size()));
-  }
-  const auto is_unsigned = [&fields](size_t index) {
-    return std::ranges::all_of(fields[index], absl::ascii_isdigit);
-  };
-  // For a read without bases, some aligners leave SEQ and QUAL empty.
-  if (!fields[kTemplateLengthIndex].empty() &&
-      std::ranges::all_of(kUnsignedFieldIndexes, is_unsigned)) {
-    return fields;
-  }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "BAM output and --read-group need SAM, but the program wrote a line that is not SAM: \"%s\"; "
-      "make it write SAM (-a for minimap2)",
-      absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
+absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
+  if (const std::optional<SamFields> fields = SplitSamRecord(line)) return *fields;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("BAM output, read groups and tags need SAM, but the program wrote a line "
+                      "that is not SAM: \"%s\"; "
+                      "make it write SAM (-a for minimap2)",
+                      absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
 }
 
 }  // namespace
@@ -87,15 +69,19 @@ absl::Status SamEncoder::EncodeLine() {
   }
   FF_RETURN_IF_ERROR(FinishHeader());
   if (is_in_parent_text_ && !request_.is_first_task()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const MandatoryFields fields, SplitRecord(line_));
+  FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
   const bool is_bam = request_.format() == EncodingRequest::BAM;
   if (is_bam) {
-    FF_RETURN_IF_ERROR(CheckReferenceName(fields[kReferenceNameIndex]));
-    FF_RETURN_IF_ERROR(CheckReferenceName(fields[kMateReferenceNameIndex]));
+    FF_RETURN_IF_ERROR(CheckReferenceName(fields.reference_name));
+    FF_RETURN_IF_ERROR(CheckReferenceName(fields.mate_reference_name));
   }
-  if (!request_.read_group_id().empty()) {
-    SetReadGroupTag(fields.back().data() + fields.back().size() - line_.data());
+  const size_t tags_offset = line_.size() - fields.tags.size();
+  if (!is_in_parent_text_) {
+    FF_ASSIGN_OR_RETURN(const std::string tags,
+                        tag_restorer_.SelectTags(fields, KeepsInputReadGroups()));
+    line_ += tags;
   }
+  if (!request_.read_group_id().empty()) SetReadGroupTag(tags_offset);
   if (is_bam) return WriteBamRecord();
   line_ += '\n';
   return WriteToBgzf(output_, line_);
@@ -108,18 +94,38 @@ void SamEncoder::AddHeaderLine(size_t parent_bytes) {
     summary_.mutable_header()->append(task_part).append("\n");
   }
   if (is_replaced) return;
-  if (line_.starts_with("@PG")) AddReadGroupLines();
+  has_program_read_groups_ |= line_.starts_with("@RG");
   absl::StrAppend(&header_text_, line_, "\n");
 }
 
-void SamEncoder::AddReadGroupLines() {
-  if (std::exchange(has_read_group_lines_, true)) return;
-  for (const auto& line : request_.read_group_lines()) absl::StrAppend(&header_text_, line, "\n");
+bool SamEncoder::KeepsInputReadGroups() const {
+  return request_.read_group_lines().empty() && !has_program_read_groups_;
+}
+
+absl::Status SamEncoder::AddReadGroupLines() {
+  // SAM without a header stays so.
+  const bool uses_input_lines =
+      KeepsInputReadGroups() &&
+      (!header_text_.empty() || request_.format() == EncodingRequest::BAM);
+  std::string text;
+  std::set<std::string_view> ids;
+  for (const std::string& line :
+       uses_input_lines ? request_.input_read_group_lines() : request_.read_group_lines()) {
+    std::string_view fields = std::string_view(line).substr(line.find("\tID:") + 1);
+    if (const std::string_view id = TakeField(fields, '\t'); !ids.insert(id).second) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the BAM input has different read groups with %s; replace them with --read-group",
+          std::string(id)));
+    }
+    absl::StrAppend(&text, line, "\n");
+  }
+  header_text_.insert(std::min(("\n" + header_text_).find("\n@PG"), header_text_.size()), text);
+  return absl::OkStatus();
 }
 
 absl::Status SamEncoder::FinishHeader() {
   if (!std::exchange(is_in_header_, false)) return absl::OkStatus();
-  AddReadGroupLines();
+  FF_RETURN_IF_ERROR(AddReadGroupLines());
   if (request_.format() != EncodingRequest::BAM) {
     return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
   }

@@ -9,6 +9,7 @@
 
 #include "genomics/alignments/encoding_request.h"
 #include "genomics/encoder/run_writer.h"
+#include "genomics/encoder/tag_restorer.h"
 
 namespace flockfork {
 
@@ -17,9 +18,11 @@ absl::Status WriteToBgzf(BGZF* output, std::string_view text);
 // Sets the read groups in one task's SAM text, and writes it as text or as BAM.
 class SamEncoder {
  public:
-  // Unless `run_writer` is null, it gets the records, and `output` only the header.
-  SamEncoder(const EncodingRequest& request, BGZF* output, RunWriter* run_writer)
-      : request_(request), output_(output), run_writer_(run_writer) {}
+  // Unless `run_writer` is null, it gets the records, and `output` only the header. `tagged_reads`
+  // is as for TagRestorer.
+  SamEncoder(const EncodingRequest& request, BGZF* output, RunWriter* run_writer,
+             std::string_view tagged_reads)
+      : request_(request), output_(output), run_writer_(run_writer), tag_restorer_(tagged_reads) {}
 
   // Call it first, with what the program wrote before the fork. Only the first task writes that.
   absl::Status AppendParentText(std::string_view text);
@@ -31,7 +34,8 @@ class SamEncoder {
   absl::Status EncodeLine();
   bool IsHeaderLine() const;
   void AddHeaderLine(size_t parent_bytes);
-  void AddReadGroupLines();
+  bool KeepsInputReadGroups() const;
+  absl::Status AddReadGroupLines();
   absl::Status FinishHeader();
   void SetReadGroupTag(size_t tags_offset);
   absl::Status CheckReferenceName(std::string_view name) const;
@@ -40,13 +44,14 @@ class SamEncoder {
   const EncodingRequest& request_;
   BGZF* const output_;
   RunWriter* const run_writer_;
+  TagRestorer tag_restorer_;
   std::string line_;  // Without its line end.
   std::string header_text_;
   proto::EncodingSummary summary_;
   size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
   bool is_in_parent_text_ = true;
   bool is_in_header_ = true;
-  bool has_read_group_lines_ = false;
+  bool has_program_read_groups_ = false;
   std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header_{nullptr, sam_hdr_destroy};
   std::unique_ptr<bam1_t, decltype(&bam_destroy1)> record_{bam_init1(), bam_destroy1};
 };

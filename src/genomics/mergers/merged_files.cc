@@ -193,6 +193,12 @@ absl::Status MergedFiles::ClaimDestination(File& file) {
         absl::StrCat("--read-group applies only to --output, but STAR also writes alignments to ",
                      path.native(), "; give STAR --outSAMattrRGline instead"));
   }
+  if (options_.has_bam_input && file.has_alignments) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "only --output keeps the tags of a BAM input, but STAR writes alignments to ",
+        path.native(),
+        "; use --outStd SAM, or drop the tags by converting the input with `samtools fastq`"));
+  }
   std::error_code error;
   create_directories(path.parent_path(), error);
   if (std::ranges::any_of(options_.job_paths, std::bind_front(IsSameFile, path))) {

@@ -17,6 +17,7 @@ struct MergeOptions {
   std::optional<std::string> file_prefix;  // Replaces the directory of each path of the plan.
   bool collects_files = false;  // --collect-directory receives the files that have no merger.
   std::vector<std::string> job_paths;  // The inputs and the other outputs.
+  bool has_bam_input = false;
   bool has_read_groups = false;
 };
 

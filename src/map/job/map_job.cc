@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "genomics/alignments/bam_lane.h"
+#include "genomics/alignments/bam_read_groups.h"
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/mergers/merged_files.h"
@@ -217,6 +218,14 @@ class MapJob : public std::enable_shared_from_this<MapJob> {
     MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
                          ListLanePaths(options_)};
     std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
+    std::vector<std::string> bam_paths = ListLanePaths(options_);
+    std::erase_if(bam_paths, [](const std::string& path) {
+      std::error_code error;
+      return !std::filesystem::is_regular_file(path, error) || !IsBamFile(path);
+    });
+    options.has_bam_input = !bam_paths.empty();
+    FF_ASSIGN_OR_RETURN(std::vector<std::string> read_group_lines, ListBamReadGroups(bam_paths));
+    if (options.has_bam_input) encoding_.EnableBamInput(std::move(read_group_lines));
     options.has_read_groups = !options_.read_group_values.empty();
     if (options.collects_files || !program.merge_plan().files().empty())
       queue_.EnableFileCollection(options.collects_files);

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/status.h"
+#include "genomics/encoder/sam_fields.h"
+
+namespace flockfork {
+
+// Gives the SAM records of one task the tags that their reads had in a BAM input.
+class TagRestorer {
+ public:
+  // `tagged_reads` is from TakeTaggedReads, and must outlive the object.
+  explicit TagRestorer(std::string_view tagged_reads);
+
+  // Returns the tags to append to `record`, each after a tab. Call it for the records in their
+  // order. Fails if the record's read cannot be identified.
+  absl::StatusOr<std::string> SelectTags(const SamFields& record, bool keeps_read_group);
+
+ private:
+  struct Read {
+    std::string_view tags;  // Separated by tabs.
+    std::string_view bases;
+    char mate_number = '\0';  // As a digit.
+    bool has_primary_record = false;
+  };
+
+  absl::StatusOr<const Read*> FindRead(const SamFields& record);
+
+  std::unordered_map<std::string_view, std::vector<Read>> reads_by_name_;  // Without /1 and /2.
+  const Read* previous_read_ = nullptr;
+};
+
+}  // namespace flockfork
