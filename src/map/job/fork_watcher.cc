@@ -30,39 +30,40 @@ void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) 
           std::chrono::microseconds(record.admitted_unix_us() - record.created_unix_us()),
       .start_latency = std::chrono::microseconds(record.start_us()),
       .clone_count = record.clone_hosts_size(),
-      .are_clones_final = fork.state() != proto::ForkSummary::RUNNING,
       .wait_reason = HasLostAllHosts(fork) ? "waiting for hosts to replace the lost ones" : ""};
 }
 
 }  // namespace
 
-absl::Status WatchFork(const AdminClient& client, const std::string& fork_id, JobState& state) {
+void WatchForkRecord(const AdminClient& client, const std::string& fork_id, JobState& state,
+                     const std::function<void(const absl::StatusOr<ForkStatus>&)>& report_status) {
   const auto record_fork = [&](const proto::ForkDetails& fork) {
-    return state.UpdateValue([&](JobProgress& progress) {
-      if (progress.fork_id != fork_id) return absl::OkStatus();
-      if (IsKilledByRequest(fork.record())) return absl::CancelledError("the fork was killed");
-      if (fork.record().clone_hosts_size() > 0) RecordCommittedFork(fork, progress);
-      return absl::OkStatus();
+    if (IsKilledByRequest(fork.record())) return absl::CancelledError("the fork was killed");
+    const uint32_t clone_count = fork.record().clone_hosts_size();
+    if (clone_count == 0) return absl::OkStatus();
+    state.UpdateValue([&](JobProgress& progress) {
+      if (progress.fork_id == fork_id) RecordCommittedFork(fork, progress);
     });
+    report_status(
+        ForkStatus{clone_count, /*are_clones_final=*/fork.state() != proto::ForkSummary::RUNNING});
+    return absl::OkStatus();
   };
   // Tasks do not need etcd, so its absence fails no job.
   while (true) {
-    absl::Status status = client.WaitForFork(fork_id, TimePoint::max(), record_fork).status();
-    if (state.ReadValue(&JobProgress::fork_id) != fork_id) return absl::OkStatus();
-    if (!absl::IsUnavailable(status)) return status;
+    const absl::Status status = client.WaitForFork(fork_id, TimePoint::max(), record_fork).status();
+    if (status.ok() || state.ReadValue(&JobProgress::fork_id) != fork_id) return;
+    if (!absl::IsUnavailable(status)) return report_status(status);
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
 
-absl::Status WatchWaitReason(const AdminClient& client, const std::string& fork_id,
-                             JobState& state) {
+void WatchWaitReason(const AdminClient& client, const std::string& fork_id, JobState& state) {
   const auto has_left_queue = [&](const JobProgress& progress) {
     return progress.fork_id != fork_id || progress.fork.clone_count > 0;
   };
   for (Duration interval = kMinReasonInterval;;
        interval = std::min(4 * interval, kMaxReasonInterval)) {
-    if (state.WaitUntil(has_left_queue, Clock::now() + interval).value_or(true))
-      return absl::OkStatus();
+    if (state.WaitUntil(has_left_queue, Clock::now() + interval).value_or(true)) return;
     const auto fork = client.InspectFork(fork_id);
     state.UpdateValue([&](JobProgress& progress) {
       if (!fork.ok() || fork->wait_reason().empty() || has_left_queue(progress)) return;

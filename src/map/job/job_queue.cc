@@ -1,11 +1,14 @@
 #include "map/job/job_queue.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <iostream>
-#include <thread>
 
 #include "base/spool_file.h"
+#include "map/job/fork_watcher.h"
 #include "proto/map_task.pb.h"
+#include "protocol/guest_protocol.h"
+#include "store/fork_state.h"
 
 namespace flockfork {
 namespace {
@@ -17,10 +20,6 @@ constexpr uint64_t kBatchesPerClone = 4;
 constexpr uint64_t kOutputBytesPerClone = uint64_t{64} << 20;
 // The inputs of unreceived tasks can be this multiple of those of unfinished tasks.
 constexpr uint64_t kRetentionFactor = 4;
-constexpr Duration kRecoveryTimeout = 15s;
-constexpr Duration kRecoveryInterval = 200ms;
-
-bool IsQueueLoss(int64_t result) { return result == -ECONNRESET || result == -ECONNREFUSED; }
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
@@ -28,6 +27,23 @@ absl::Status CheckResult(int64_t result) {
   if (result == -EHOSTDOWN || result == -ENOSPC) return absl::UnavailableError(ff_get_last_error());
   return absl::UnavailableError(
       absl::StrCat("the task queue on the submitting host failed: ", ff_get_last_error()));
+}
+
+QueueResult MakeQueueResult(int64_t result) {
+  return {.status = CheckResult(result),
+          .is_lost = result == -ECONNRESET || result == -ECONNREFUSED,
+          .has_timed_out = result == -ETIMEDOUT};
+}
+
+map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
+                                          const ff_task_queue_address& queue_address) {
+  map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
+                                          queue_address};
+  // A standby could not save a job that loses its queue with the parent's host.
+  parameters.attributes.flags |= FF_FORK_ELASTIC | FF_FORK_NO_STANDBY;
+  const std::string output_name = std::filesystem::path(options.output_path).filename();
+  output_name.copy(parameters.label.data(), parameters.label.size() - 1);
+  return {parameters, options.clone_hosts};
 }
 
 }  // namespace
@@ -39,127 +55,101 @@ void JobQueue::EnableFileCollection(bool includes_temporary_files) {
   collection_request_ = part.SerializeAsString();
 }
 
-absl::Status JobQueue::OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
-                                 ForkFunction fork_program) {
+void JobQueue::SetProgram(JobParent& parent, uint64_t batch_base_count) {
+  parent_ = &parent;
+  const uint32_t clone_count = options_.fork_options.clone_count;
   const uint64_t batch_bytes = kBatchesPerClone * batch_base_count;
-  options_.ordered_window_bytes = clone_count * std::max(kOutputBytesPerClone, batch_bytes);
-  options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
-  max_retained_bytes_ = kRetentionFactor * clone_count * options_.max_input_bytes;
-  fork_program_ = std::move(fork_program);
-  const TimePoint deadline = Clock::now() + kRecoveryTimeout;
-  absl::StatusOr<Handle> handle = OpenAndFork();
-  // A daemon that has just started can still refuse a fork.
-  for (const bool was_daemon_down = is_daemon_down_;
-       was_daemon_down && !handle.ok() && Clock::now() < deadline; handle = OpenAndFork()) {
-    std::this_thread::sleep_for(kRecoveryInterval);
-  }
-  FF_RETURN_IF_ERROR(handle.status());
-  state_.UpdateValue([&handle](State& state) { state.handle = *handle; });
-  return absl::OkStatus();
+  queue_options_.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
+                         task_protocol::kAwaitConfirmationFlag |
+                         task_protocol::kResetIfAbandonedFlag;
+  // The tasks of a sorted job leave their runs in their clones.
+  if (options_.is_sorted) queue_options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES;
+  queue_options_.ordered_window_bytes = clone_count * std::max(kOutputBytesPerClone, batch_bytes);
+  queue_options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
+  max_retained_bytes_ = kRetentionFactor * clone_count * queue_options_.max_input_bytes;
 }
 
-absl::StatusOr<JobQueue::Handle> JobQueue::OpenAndFork() {
-  ff_task_queue_address address{};
-  ff_cluster* cluster = nullptr;
-  const int result = ff_open_task_queue(&options_, &address, &cluster);
-  is_daemon_down_ = IsQueueLoss(result) || result == -ETIMEDOUT;
-  FF_RETURN_IF_ERROR(CheckResult(result));
-  Handle handle(cluster, ff_close_cluster);
-  const int64_t min_free_disk_bytes = ff_get_min_free_disk_bytes(cluster);
-  FF_RETURN_IF_ERROR(CheckResult(min_free_disk_bytes));
-  SetMinFreeDiskBytes(min_free_disk_bytes);
-  FF_ASSIGN_OR_RETURN(const std::string fork_id, fork_program_(address));
-  state_.UpdateValue([&fork_id](State& state) { state.fork_id = fork_id; });
-  int attach_result = 0;
-  while ((attach_result = ff_attach_fork(cluster, fork_id.c_str())) == -ETIMEDOUT) {
-    FF_RETURN_IF_ERROR(state_.ReadValue(&State::error));  // The call waits for etcd.
-  }
-  // The next call on a lost queue starts the recovery.
-  if (!IsQueueLoss(attach_result)) FF_RETURN_IF_ERROR(CheckResult(attach_result));
-  return handle;
+void JobQueue::OpenQueue(JobCallback<QueueResult> on_finish) {
+  driver_.RunOnWorker(std::move(on_finish), [this] {
+    ff_task_queue_address address{};
+    ff_cluster* cluster = nullptr;
+    const int result = ff_open_task_queue(&queue_options_, &address, &cluster);
+    if (result < 0) return MakeQueueResult(result);
+    driver_.HandleEvent([&](JobController& /*controller*/) {
+      handle_ = Handle(cluster, ff_close_cluster);
+      address_ = address;
+    });
+    const int64_t min_free_disk_bytes = ff_get_min_free_disk_bytes(cluster);
+    if (min_free_disk_bytes >= 0) SetMinFreeDiskBytes(min_free_disk_bytes);
+    return MakeQueueResult(min_free_disk_bytes);
+  });
 }
 
-absl::Status JobQueue::RecoverFromRestarts(Duration queue_timeout) {
-  while (true) {
-    FF_RETURN_IF_ERROR(state_.WaitUntil([](const State& state) { return !state.handle; }).status());
+void JobQueue::DropQueue(bool was_lost) {
+  std::thread([was_lost, handle = std::move(handle_)]() mutable {
+    handle.reset();
+    if (!was_lost) return;
     std::cerr << "flockfork: flockforkd has stopped on the submitting host or has lost the fork; "
                  "waiting for its restart to fork again\n";
-    const TimePoint start_time = Clock::now();
-    TimePoint down_time = start_time;
-    absl::StatusOr<Handle> handle;
-    while (!(handle = OpenAndFork()).ok()) {
-      const TimePoint now = Clock::now();
-      if (is_daemon_down_) down_time = now;
-      if (now - down_time > kRecoveryTimeout ||
-          (queue_timeout > 0s && now - start_time > std::max(queue_timeout, kRecoveryTimeout))) {
-        break;
-      }
-      std::this_thread::sleep_for(kRecoveryInterval);
-    }
-    state_.RecordError(handle.ok() ? ResubmitTasks(*handle) : handle.status());
-  }
+  }).detach();
 }
 
-absl::Status JobQueue::ResubmitTasks(const Handle& handle) {
-  auto [inputs, is_closed] = state_.UpdateValue([&handle](State& state) {
-    state.handle = handle;
-    state.is_resubmitting = true;
-    state.task_ids.clear();
-    for (const auto& [task_id, payload] : state.inputs) state.task_ids.push_back(task_id);
-    return std::pair(state.inputs, state.is_closed);
+void JobQueue::CheckFork(const std::string& fork_id, JobCallback<absl::Status> on_finish) {
+  driver_.RunOnWorker(std::move(on_finish), [this, fork_id] {
+    const auto fork = client_.InspectFork(fork_id);
+    return fork.ok() && IsKilledByRequest(fork->record())
+               ? absl::CancelledError("the fork was killed")
+               : fork.status();
   });
-  int64_t result = 0;
-  for (; result >= 0 && !inputs.empty(); inputs.erase(inputs.begin())) {
-    FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPayload(inputs.begin()->second));
-    result = SendTask(handle, {.parts = {bytes}});
-  }
-  if (result >= 0 && is_closed) result = ff_close_tasks(handle.get());
-  FF_RETURN_IF_ERROR(CheckResultOrRecover(handle, result));
-  state_.UpdateValue([](State& state) { state.is_resubmitting = false; });
-  return absl::OkStatus();
 }
 
-absl::Status JobQueue::CheckResultOrRecover(const Handle& handle, int64_t result) {
-  if (!IsQueueLoss(result)) return CheckResult(result);
-  state_.UpdateValue([&handle](State& state) {
-    if (state.handle == handle) state.handle.reset();
+void JobQueue::ForkProgram(bool is_replacement,
+                           JobCallback<absl::StatusOr<std::string>> on_finish) {
+  map_protocol::ForkCommand command = MakeForkCommand(options_, address_);
+  if (is_replacement) command.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
+  driver_.RunOnWorker(std::move(on_finish),
+                      [this, command] { return parent_->ForkProgram(command); });
+}
+
+void JobQueue::WatchFork(const std::string& fork_id,
+                         JobCallback<absl::StatusOr<ForkStatus>> on_change) {
+  state_.UpdateValue([&fork_id](JobProgress& progress) {
+    progress.fork_id = fork_id;
+    progress.fork.clone_count = 0;
+    progress.fork.wait_reason.clear();
   });
-  return absl::OkStatus();
-}
-
-absl::StatusOr<JobQueue::Handle> JobQueue::BeginSubmission(
-    const std::function<void(State&)>& update) {
-  const auto may_submit = [](const State& state) { return state.handle && !state.is_resubmitting; };
-  while (true) {
-    FF_RETURN_IF_ERROR(state_.WaitUntil(may_submit).status());
-    Handle handle = state_.UpdateValue([&](State& state) -> Handle {
-      if (!may_submit(state)) return nullptr;
-      update(state);
-      return state.handle;
-    });
-    if (handle) return handle;
-  }
-}
-
-bool JobQueue::HasInputSpace() const {
-  return state_.ReadValue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
-}
-
-absl::Status JobQueue::WaitForInputSpace() const {
-  return state_.WaitUntil(std::bind_front(&JobQueue::IsBelowInputLimit, this)).status();
-}
-
-absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
-  const auto retain_input = [&](State& state) {
-    state.task_ids.push_back(next_task_id_);
-    state.inputs.emplace(next_task_id_++, RetainPayload(payload));
-    state.input_bytes += payload.CountBytes();
+  const auto report_status = [this, on_change](const absl::StatusOr<ForkStatus>& status) {
+    driver_.HandleEvent([&](JobController& /*controller*/) { on_change(status, Clock::now()); });
   };
-  FF_ASSIGN_OR_RETURN(const Handle handle, BeginSubmission(retain_input));
-  return CheckResultOrRecover(handle, SendTask(handle, payload));
+  std::thread([=, this] { WatchForkRecord(client_, fork_id, state_, report_status); }).detach();
+  std::thread([=, this] { WatchWaitReason(client_, fork_id, state_); }).detach();
 }
 
-int64_t JobQueue::SendTask(const Handle& handle, const TaskPayload& payload) const {
+void JobQueue::AttachFork(const std::string& fork_id, JobCallback<QueueResult> on_finish) {
+  driver_.RunOnWorker(std::move(on_finish), [fork_id, handle = handle_] {
+    return MakeQueueResult(ff_attach_fork(handle.get(), fork_id.c_str()));
+  });
+}
+
+void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
+  if (auto entry = unsent_inputs_.extract(task_id)) {
+    return driver_.RunOnWorker(
+        std::move(on_finish),
+        std::bind_front(&JobQueue::SendPayload, this, handle_, std::move(entry.mapped())));
+  }
+  driver_.RunOnWorker(
+      std::move(on_finish), [this, handle = handle_, input = retained_inputs_.at(task_id)] {
+        const absl::StatusOr<std::string> bytes = LoadPayload(input);
+        return bytes.ok() ? SendPayload(handle, {.parts = {*bytes}}) : QueueResult{bytes.status()};
+      });
+}
+
+void JobQueue::SendEndOfTasks(JobCallback<QueueResult> on_finish) {
+  driver_.RunOnWorker(std::move(on_finish),
+                      [handle = handle_] { return MakeQueueResult(ff_close_tasks(handle.get())); });
+}
+
+QueueResult JobQueue::SendPayload(const Handle& handle, const TaskPayload& payload) const {
   std::vector<iovec> parts;
   parts.reserve(payload.parts.size() + 1);
   if (!collection_request_.empty()) {
@@ -168,52 +158,84 @@ int64_t JobQueue::SendTask(const Handle& handle, const TaskPayload& payload) con
   for (const std::string_view part : payload.parts) {
     parts.push_back({const_cast<char*>(part.data()), part.size()});
   }
-  return ff_submit_task_parts(handle.get(), parts.data(), parts.size(), /*timeout_ms=*/-1);
+  return MakeQueueResult(
+      ff_submit_task_parts(handle.get(), parts.data(), parts.size(), /*timeout_ms=*/-1));
 }
 
-absl::Status JobQueue::CloseTasks() {
-  FF_ASSIGN_OR_RETURN(const Handle handle,
-                      BeginSubmission([](State& state) { state.is_closed = true; }));
-  return CheckResultOrRecover(handle, ff_close_tasks(handle.get()));
+bool JobQueue::HasInputSpace() const {
+  return driver_.ReadQueue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
 }
 
-void JobQueue::ConfirmOutputs() const {
-  ff_set_confirmation_marker(state_.ReadValue(&State::fork_id).c_str());
-  // The job no longer needs the queue, so its loss is no error.
-  if (const Handle handle = state_.ReadValue(&State::handle)) ff_close_tasks(handle.get());
+absl::Status JobQueue::WaitForInputSpace() const {
+  return driver_.WaitForQueue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
 }
 
-void JobQueue::DeferOutcome() const {
-  if (const Handle handle = state_.ReadValue(&State::handle)) ff_defer_task_outcome(handle.get());
+absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
+  StoredPayload retained_input = RetainPayload(payload);
+  driver_.HandleEvent([&](JobController& controller) {
+    const uint64_t task_id = controller.GetQueue().AddTask(payload.CountBytes());
+    retained_inputs_.emplace(task_id, std::move(retained_input));
+    unsent_inputs_.emplace(task_id, payload);
+  });
+  return driver_.WaitForQueue(&QueueController::HasSentAllTasks);
+}
+
+uint64_t JobQueue::GetNextTaskId() const {
+  return driver_.ReadQueue(
+      [](const QueueController& queue) { return queue.GetLedger().GetNextTaskId(); });
+}
+
+void JobQueue::CloseTasks() {
+  driver_.HandleEvent([](JobController& controller) { controller.GetQueue().CloseTasks(); });
+}
+
+JobQueue::Handle JobQueue::GetHandle() const {
+  return driver_.ReadQueue(
+      [this](const QueueController& queue) { return queue.GetGeneration() ? handle_ : nullptr; });
+}
+
+absl::Status JobQueue::ConfirmOutputs() const {
+  ff_set_confirmation_marker(driver_.ReadQueue(&QueueController::GetForkId).c_str());
+  if (const Handle handle = GetHandle()) ff_close_tasks(handle.get());
+  return absl::OkStatus();
+}
+
+absl::Status JobQueue::DeferOutcome() const {
+  if (const Handle handle = GetHandle()) ff_defer_task_outcome(handle.get());
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
-  while (true) {
-    FF_RETURN_IF_ERROR(state_.WaitUntil(&State::handle).status());
-    const Handle handle = state_.ReadValue(&State::handle);
-    if (!handle) continue;
-    ff_task output{.data = task.buffer.release()};
+  std::optional<uint64_t> task_id;
+  ff_task output{};
+  while (!task_id.has_value()) {
+    Handle handle;
+    uint64_t generation = 0;
+    FF_RETURN_IF_ERROR(driver_.WaitForQueue([&](const QueueController& queue) {
+      generation = queue.GetGeneration().value_or(0);
+      if (generation != 0) handle = handle_;
+      return generation != 0;
+    }));
+    output = {.data = task.buffer.release()};
     const int result = ff_receive_task_run(handle.get(), &output, &task.buffer_bytes, &task.run,
                                            /*timeout_ms=*/-1);
     task.buffer.reset(static_cast<char*>(output.data));
     if (result == 0) return false;
-    if (result < 0 && result != -ECANCELED) {
-      FF_RETURN_IF_ERROR(CheckResultOrRecover(handle, result));
-      continue;
-    }
     task.failure = result < 0 ? absl::AbortedError(ff_get_last_error()) : absl::OkStatus();
-    const bool is_current = state_.UpdateValue([&](State& state) {
-      if (state.handle != handle) return false;  // The next queue runs the task again.
-      task.task_id = state.task_ids.at(output.id);
-      state.input_bytes -= CountStoredBytes(state.inputs.extract(task.task_id).mapped());
-      return true;
+    driver_.HandleEvent([&](JobController& controller) {
+      if (result < 0 && result != -ECANCELED) {
+        controller.GetQueue().HandleResult(generation, MakeQueueResult(result), Clock::now());
+      } else {
+        task_id = controller.GetQueue().AcceptOutput(generation, output.id, task.run.clone_id);
+        if (task_id.has_value()) retained_inputs_.erase(*task_id);
+      }
     });
-    if (!is_current) continue;
-    if (!task.failure.ok()) return true;
-    FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
-    if (check_output_) FF_RETURN_IF_ERROR(check_output_(task.output));
-    return true;
   }
+  task.task_id = *task_id;
+  if (!task.failure.ok()) return true;
+  FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
+  if (check_output_) FF_RETURN_IF_ERROR(check_output_(task.output));
+  return true;
 }
 
 }  // namespace flockfork

@@ -6,7 +6,9 @@
 #include "flockfork.h"
 #include "genomics/reads/payload_spool.h"
 #include "guest/malloc_ptr.h"
-#include "map/shared_state.h"
+#include "map/job/job_driver.h"
+#include "map/job/job_state.h"
+#include "map/job/map_job.h"
 #include "protocol/map/task_output.h"
 #include "protocol/task_protocol.h"
 
@@ -22,29 +24,22 @@ struct ReceivedTask {
   size_t buffer_bytes = 0;
 };
 
-// A job's task queue in this host's daemon. Its clones end with it. The inputs are retained until
-// their outputs are received, so that a new queue and fork can continue after a restart of the
-// daemon. One thread at a time can submit, and one can receive.
-class JobQueue {
+// Performs the operations of QueueIo with this host's daemon, and gives the job's threads blocking
+// access to the QueueController. It retains each input until the task's output is accepted. One
+// thread at a time can submit, and one can receive.
+class JobQueue final : public QueueIo {
  public:
-  // Forks the program for the queue at the address, and returns the fork's ID.
-  using ForkFunction = std::function<absl::StatusOr<std::string>(const ff_task_queue_address&)>;
+  JobQueue(const MapOptions& options, const AdminClient& client, JobState& state, JobDriver& driver)
+      : options_(options), client_(client), state_(state), driver_(driver) {}
 
-  // Call these three before OpenQueue. The outputs then include the tasks' files.
+  // Call these three before OpenQueue. `batch_base_count` is as for TaskCutter.
+  void SetProgram(JobParent& parent, uint64_t batch_base_count);
+  // The outputs then include the tasks' files.
   void EnableFileCollection(bool includes_temporary_files);
-  // For tasks that leave data in their clones.
-  void KeepIdleClones() { options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES; }
   // ReceiveTask fails if `check` fails for the output.
   void SetOutputCheck(std::function<absl::Status(const TaskOutput&)> check) {
     check_output_ = std::move(check);
   }
-
-  // `batch_base_count` is as for TaskCutter.
-  absl::Status OpenQueue(uint32_t clone_count, uint64_t batch_base_count,
-                         ForkFunction fork_program);
-  // Replaces each lost queue, on a thread of its own. Returns only with an error. `queue_timeout`
-  // limits each wait for the daemon, unless it is 0.
-  absl::Status RecoverFromRestarts(Duration queue_timeout);
 
   // Whether the retained inputs are below their limit. Only ReceiveTask frees them, so the thread
   // that receives must not wait for that.
@@ -53,52 +48,55 @@ class JobQueue {
 
   // Waits while the daemon's queue is full.
   absl::Status SubmitTask(const TaskPayload& payload);
-  uint64_t GetNextTaskId() const { return next_task_id_; }
-  absl::Status CloseTasks();
+  uint64_t GetNextTaskId() const;
+  void CloseTasks();
 
   // Outputs arrive in the order of their tasks, and a failure at once. Returns false after the
   // last.
   absl::StatusOr<bool> ReceiveTask(ReceivedTask& task);
-  // Call it once all outputs are stored. Only then do the clones end, and the fork succeed.
-  void ConfirmOutputs() const;
-  // Ends the clones before that call. The fork is listed as running until then.
-  void DeferOutcome() const;
+  // Makes the waits of all threads fail with `error`, unless that is OK.
+  void FailJob(const absl::Status& error) { driver_.FailJob(error); }
+
+  // These block, and have the effects of JobIo's methods. The loss of the queue is no error.
+  absl::Status ConfirmOutputs() const;
+  absl::Status DeferOutcome() const;
+
+  void OpenQueue(JobCallback<QueueResult> on_finish) override;
+  void DropQueue(bool was_lost) override;
+  void CheckFork(const std::string& fork_id, JobCallback<absl::Status> on_finish) override;
+  void ForkProgram(bool is_replacement,
+                   JobCallback<absl::StatusOr<std::string>> on_finish) override;
+  void WatchFork(const std::string& fork_id,
+                 JobCallback<absl::StatusOr<ForkStatus>> on_change) override;
+  void AttachFork(const std::string& fork_id, JobCallback<QueueResult> on_finish) override;
+  void SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) override;
+  void SendEndOfTasks(JobCallback<QueueResult> on_finish) override;
 
  private:
   using Handle = std::shared_ptr<ff_cluster>;
 
-  struct State {
-    absl::Status error;
-    Handle handle;        // Null from the loss of a queue until the next one has a fork.
-    std::string fork_id;  // Of the last queue.
-    bool is_resubmitting = false;
-    bool is_closed = false;
-    std::vector<uint64_t> task_ids;  // Indexed by the task's ID in the current queue.
-    std::map<uint64_t, StoredPayload> inputs;
-    uint64_t input_bytes = 0;
-  };
-
-  bool IsBelowInputLimit(const State& state) const {
-    return state.input_bytes < max_retained_bytes_;
+  bool IsBelowInputLimit(const QueueController& queue) const {
+    return queue.GetLedger().GetPendingBytes() < max_retained_bytes_;
   }
-  absl::StatusOr<Handle> OpenAndFork();
-  absl::Status ResubmitTasks(const Handle& handle);
-  int64_t SendTask(const Handle& handle, const TaskPayload& payload) const;
-  // Returns OK also if `result` shows the loss of the queue, and starts the recovery.
-  absl::Status CheckResultOrRecover(const Handle& handle, int64_t result);
-  // Waits until the caller may submit, and then applies `update`.
-  absl::StatusOr<Handle> BeginSubmission(const std::function<void(State&)>& update);
+  Handle GetHandle() const;
+  QueueResult SendPayload(const Handle& handle, const TaskPayload& payload) const;
 
-  ff_task_queue_options options_{.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
-                                          task_protocol::kAwaitConfirmationFlag |
-                                          task_protocol::kResetIfAbandonedFlag};
+  const MapOptions& options_;
+  const AdminClient& client_;
+  JobState& state_;
+  JobDriver& driver_;
+
+  JobParent* parent_ = nullptr;
+  ff_task_queue_options queue_options_{};
   uint64_t max_retained_bytes_ = 0;
-  ForkFunction fork_program_;
   std::function<absl::Status(const TaskOutput&)> check_output_;
-  bool is_daemon_down_ = false;  // At the last OpenAndFork.
   std::string collection_request_;
-  uint64_t next_task_id_ = 0;
-  SharedState<State> state_;
+
+  // The driver's mutex guards these.
+  Handle handle_;
+  ff_task_queue_address address_{};
+  std::map<uint64_t, StoredPayload> retained_inputs_;
+  std::map<uint64_t, TaskPayload> unsent_inputs_;  // Unlike the former, these need no file read.
 };
 
 }  // namespace flockfork

@@ -48,7 +48,6 @@ struct ForkProgress {
   Duration queued_duration{};
   Duration start_latency{};  // From the admission until the first clones have all been released.
   int clone_count = 0;
-  bool are_clones_final = false;
   std::string wait_reason;  // Empty unless the fork waits for hosts, and has none.
 };
 
@@ -59,9 +58,7 @@ struct JobProgress {
   ForkProgress fork;
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
   size_t written_task_count = 0;
-  bool is_committed = false;
-  bool is_confirmation_pending = false;
-  bool is_output_written = false;  // Only the commit of the files remains.
+  bool is_final = false;
   SideEffects side_effects;
   SortProgress sort;
   JobTimeline timeline;

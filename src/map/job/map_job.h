@@ -34,7 +34,7 @@ using ParentFactory = std::function<absl::StatusOr<std::shared_ptr<JobParent>>()
 // that interrupted the job. On an error or a signal, it first ends the clones and the program and
 // deletes the partial output file.
 //
-// The calling process must have one thread and should exit afterwards: SIGINT, SIGTERM, SIGHUP and
+// The calling process must have one thread and must exit afterwards: SIGINT, SIGTERM, SIGHUP and
 // SIGPIPE stay blocked, and threads that are blocked on a dead host or a full pipe stay behind.
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent);

@@ -72,7 +72,7 @@ absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
         "check the disks and the memory of the clones' hosts",
         written_checksum_, expected_checksum));
   }
-  FF_RETURN_IF_ERROR(queue_.CloseTasks());
+  queue_.CloseTasks();
   ReceivedTask end_of_tasks;
   FF_RETURN_IF_ERROR(queue_.ReceiveTask(end_of_tasks).status());
   if (uses_spool) FF_RETURN_IF_ERROR(output_.FlushSpool());

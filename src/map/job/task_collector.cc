@@ -104,16 +104,14 @@ class TaskCollector {
 
 }  // namespace
 
-absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                const TaskMerger& merge, OutputFile& output,
-                                const TaskFileConsumer& consume_file) {
+void CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
+                        const TaskMerger& merge, OutputFile& output,
+                        const TaskFileConsumer& consume_file) {
   std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
   std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));
   TaskCollector collector(queue, first_task_id, state, merge, consume_file);
-  RunInParallel(allocators.size(), allocators.size(), [&](size_t index) {
-    state.RecordError(collector.CollectOutputs(allocators[index]));
-  });
-  return state.ReadValue(&JobProgress::error);
+  RunInParallel(allocators.size(), allocators.size(),
+                [&](size_t index) { queue.FailJob(collector.CollectOutputs(allocators[index])); });
 }
 
 }  // namespace flockfork

@@ -14,9 +14,10 @@ using TaskFileConsumer = std::function<absl::Status(uint64_t task_index, const T
 using TaskMerger = std::function<absl::Status(const TaskOutput& output, std::string_view text)>;
 
 // Receives the outputs of the tasks in `state`, the first of which has `first_task_id`, and passes
-// them to `merge`, which writes to `output`. Returns after the last one, or with the job's error.
-absl::Status CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
-                                const TaskMerger& merge, OutputFile& output,
-                                const TaskFileConsumer& consume_file);
+// them to `merge`, which writes to `output`. Returns after the last one. An error fails the job at
+// once, since other threads can stay blocked.
+void CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
+                        const TaskMerger& merge, OutputFile& output,
+                        const TaskFileConsumer& consume_file);
 
 }  // namespace flockfork

@@ -1,0 +1,221 @@
+#include "map/job/command_job_io.h"
+
+#include <filesystem>
+
+#include "genomics/alignments/bam_lane.h"
+#include "genomics/alignments/bam_read_groups.h"
+#include "map/job/independence_check.h"
+#include "map/job/job_paths.h"
+#include "map/job/job_report.h"
+#include "map/job/repeated_name_check.h"
+#include "map/job/sample_tasks.h"
+#include "map/job/task_collector.h"
+#include "map/parent/opened_file_check.h"
+#include "output/output_path.h"
+
+namespace flockfork {
+
+CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client, JobState& state,
+                           JobDriver& driver, JobQueue& queue, JobDestinations destinations)
+    : options_(options),
+      client_(client),
+      state_(state),
+      driver_(driver),
+      queue_(queue),
+      output_(std::move(destinations.output)),
+      encoding_(std::move(destinations.encoding)),
+      collection_(std::move(destinations.collection)),
+      is_report_stream_(destinations.is_report_stream) {
+  if (!options_.is_sorted) return;
+  encoding_.EnableSort();
+  sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
+}
+
+absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
+  FF_ASSIGN_OR_RETURN(parent_, create_parent());
+  FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values, ConvertBamLanes));
+  state_.UpdateValue(
+      [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
+  FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
+  RecordTime(&JobTimeline::fork_point);
+  if (program_.input_count() != options_.input_values.size()) {
+    return absl::InvalidArgumentError(
+        program_.input_count() == 1
+            ? "the resident parent has one input, {}, but --input is given twice"
+            : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
+  }
+  const bool needs_split_check = !program_.is_split_safe() && !options_.allow_split_dependence;
+  if (needs_split_check && !options_.assumes_independence) {
+    return MakeUnlistedCommandError(program_);
+  }
+  FF_RETURN_IF_ERROR(StartMerge());
+  FF_RETURN_IF_ERROR(ConfigureTasks());
+  return ProgramTraits{needs_split_check, program_.is_resident()};
+}
+
+absl::Status CommandJobIo::StartMerge() {
+  MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
+                       ListLanePaths(options_)};
+  std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
+  std::vector<std::string> bam_paths = ListLanePaths(options_);
+  std::erase_if(bam_paths, [](const std::string& path) {
+    std::error_code error;
+    return !std::filesystem::is_regular_file(path, error) || !IsBamFile(path);
+  });
+  options.has_bam_input = !bam_paths.empty();
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> read_group_lines, ListBamReadGroups(bam_paths));
+  if (options.has_bam_input) encoding_.EnableBamInput(std::move(read_group_lines));
+  options.has_read_groups = !options_.read_group_values.empty();
+  if (options.collects_files || !program_.merge_plan().files().empty())
+    queue_.EnableFileCollection(options.collects_files);
+  encoding_.SetReadExtraction(GetReadExtraction(program_.merge_plan()));
+  encoding_.SetParentOutput(MergedFiles::RestoreHeader(program_));
+  return merged_files_.StartMerge(program_, std::move(options));
+}
+
+absl::Status CommandJobIo::ConfigureTasks() {
+  cutter_->SetBatchBaseCount(program_.batch_base_count());
+  if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
+  if (program_.merge_plan().repeats_last_fasta_line()) cutter_->EnableBlankLinesAtFastaCuts();
+  if (program_.merge_plan().needs_read_names() && !options_.allow_split_dependence)
+    cutter_->RequireReadNames();
+  // A sorted job keeps idle hosts, which a job that writes its input may need.
+  if (sort_ != nullptr) FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
+  queue_.SetOutputCheck(
+      std::bind_front(&OpenedFileCheck::CheckTaskOutput, OpenedFileCheck(*parent_)));
+  queue_.SetProgram(*parent_, program_.batch_base_count());
+  return absl::OkStatus();
+}
+
+absl::Status CommandJobIo::RunSamples() {
+  FF_ASSIGN_OR_RETURN(split_check_,
+                      RunSplitCheck(program_, options_.header_line_count, *cutter_, queue_));
+  RecordTime(&JobTimeline::split_check_end);
+  first_task_id_ = queue_.GetNextTaskId();
+  return absl::OkStatus();
+}
+
+absl::Status CommandJobIo::SubmitTasks() {
+  FirstNameCheck first_name_check(program_);
+  RepeatedNameCheck name_check;
+  for (bool is_last = false; !is_last;) {
+    FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+    if (!options_.allow_split_dependence) FF_RETURN_IF_ERROR(first_name_check.AddTask(task));
+    if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
+    if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
+    if (!task.is_last) has_several_tasks_ = true;
+    encoding_.AddRequest(task);
+    TaskRecord record{.first_record_index = task.first_record_index,
+                      .record_count = task.record_count,
+                      .lane_ranges = std::move(task.lane_ranges),
+                      .progress_fraction = task.progress_fraction,
+                      .precedes_sort = task.is_last && sort_ != nullptr};
+    record.input_bytes = task.payload.CountBytes();
+    state_.UpdateValue(
+        [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
+    FF_RETURN_IF_ERROR(queue_.WaitForInputSpace());
+    FF_RETURN_IF_ERROR(queue_.SubmitTask(task.payload));
+    is_last = task.is_last;
+  }
+  RecordTime(&JobTimeline::planning_end);
+  if (sort_ == nullptr) queue_.CloseTasks();
+  return absl::OkStatus();
+}
+
+absl::Status CommandJobIo::MergeOutputs() {
+  OutputMerger merger(write_output_, options_.header_line_count);
+  if (!encoding_.IsEnabled()) {
+    FF_RETURN_IF_ERROR(merger.AppendParentOutput(MergedFiles::RestoreHeader(program_)));
+  }
+  const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
+    if (task.has_second_pass && has_several_tasks_ && !options_.allow_split_dependence &&
+        !program_.second_pass_error().empty()) {
+      return absl::FailedPreconditionError(program_.second_pass_error());
+    }
+    FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
+    state_.UpdateValue(
+        [&task](JobProgress& progress) { progress.side_effects.has_match |= !task.has_no_match; });
+    if (sort_ != nullptr) return sort_->AddTaskOutput(output);
+    return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write_output_, output)
+                                 : merger.AppendTaskOutput(output);
+  };
+  CollectTaskOutputs(queue_, first_task_id_, state_, merge, output_,
+                     std::bind_front(&CommandJobIo::ConsumeTaskFile, this));
+  return absl::OkStatus();
+}
+
+absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
+  if (!options_.collection_path.has_value() || merged_files_.HasMerger(file)) {
+    return absl::OkStatus();  // merged_files_ receives the file in input order.
+  }
+  if (file.replaces_host_file && !IsSameFile(file.path, options_.output_path)) {
+    state_.UpdateValue(
+        [&file](JobProgress& progress) { progress.side_effects.log_file_paths.insert(file.path); });
+  }
+  return collection_->WriteFile(task_index, file);
+}
+
+absl::Status CommandJobIo::WriteSortedOutput() {
+  const bool is_unchecked = options_.allow_split_dependence && !program_.is_split_safe();
+  return sort_->WriteSortedOutput(program_.is_nondeterministic() ||
+                                  split_check_.has_varying_records || is_unchecked);
+}
+
+absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
+  FF_RETURN_IF_ERROR(parent_->FinishFileChecks());
+  FF_RETURN_IF_ERROR(output_.PrepareCommit());
+  side_effects_ = state_.ReadValue(&JobProgress::side_effects);
+  FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.CommitFiles());
+  // The exit of such a parent waits for the end of the fork's snapshot.
+  return program_.is_in_container() ||
+         std::ranges::count(side_effects_.removals, "", &Removal::path) > 0;
+}
+
+absl::Status CommandJobIo::CompleteOutput() {
+  FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(side_effects_));
+  FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write_output_, wrapper_output));
+  RecordTime(&JobTimeline::merge_end);
+  FF_RETURN_IF_ERROR(output_.PrepareCommit());
+  RecordTime(&JobTimeline::end);
+  if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
+    FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(options_.report_path));
+    FF_RETURN_IF_ERROR(stream.Write(state_.ReadValue(FormatJobReport)));
+  }
+  return absl::OkStatus();
+}
+
+// Replaces no file until all are complete and durable.
+absl::Status CommandJobIo::RenameFiles() {
+  if (!options_.report_path.empty() && !is_report_stream_) {
+    FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
+    FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
+    FF_RETURN_IF_ERROR(report_->PrepareCommit());
+  }
+  FF_RETURN_IF_ERROR(collection_->CommitFiles());
+  merged_files_.KeepFiles();
+  FF_RETURN_IF_ERROR(output_.Commit());
+  if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->GetIndex().CommitIndex());
+  return report_.has_value() ? report_->Commit() : absl::OkStatus();
+}
+
+absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
+  output_.Discard();
+  if (report_.has_value()) report_->Discard();
+  collection_->DiscardFiles();
+  merged_files_.DiscardFiles();
+  if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
+  // The fork would end with the queue, but until then its snapshot holds the program's segments.
+  if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
+  if (parent_ != nullptr) parent_->KillProgram();
+  return absl::OkStatus();
+}
+
+void CommandJobIo::RecordTime(std::optional<TimePoint> JobTimeline::*step) {
+  state_.UpdateValue([step](JobProgress& progress) { progress.timeline.*step = Clock::now(); });
+}
+
+}  // namespace flockfork

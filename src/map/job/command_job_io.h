@@ -1,0 +1,110 @@
+#pragma once
+
+#include <atomic>
+
+#include "genomics/alignments/output_encoding.h"
+#include "genomics/mergers/merged_files.h"
+#include "map/collection/collection_directory.h"
+#include "map/job/job_queue.h"
+#include "map/job/sort_job.h"
+#include "map/job/split_check.h"
+
+namespace flockfork {
+
+// What a job writes. It is opened before the program starts, so that a wrong path fails at once.
+struct JobDestinations {
+  OutputFile output;
+  OutputEncoding encoding;
+  std::shared_ptr<CollectionDirectory> collection;
+  bool is_report_stream = false;
+};
+
+// Performs the operations of JobIo with the program and the files of `flockfork map`.
+class CommandJobIo final : public JobIo {
+ public:
+  CommandJobIo(const MapOptions& options, const AdminClient& client, JobState& state,
+               JobDriver& driver, JobQueue& queue, JobDestinations destinations);
+
+  // Starts the program and opens the input. The calling process must have one thread.
+  absl::Status StartJob(const ParentFactory& create_parent);
+
+  void PrepareProgram(JobCallback<absl::StatusOr<ProgramTraits>> on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::WaitForProgram);
+  }
+  absl::Status CheckProgram() override { return parent_->CheckProgram(); }
+  void CheckSplit(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::RunSamples);
+  }
+  void CutInput(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::SubmitTasks);
+  }
+  void CollectOutputs(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::MergeOutputs);
+  }
+  void SortOutput(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::WriteSortedOutput);
+  }
+  void FinishMerge(JobCallback<absl::StatusOr<bool>> on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::CommitMergedFiles);
+  }
+  void FinishProgram(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::CompleteOutput);
+  }
+  void CommitFiles(StatusCallback on_finish) override {
+    RunOnWorker(on_finish, &CommandJobIo::RenameFiles);
+  }
+  void DeferOutcome(StatusCallback on_finish) override {
+    driver_.RunOnWorker(on_finish, [this] { return queue_.DeferOutcome(); });
+  }
+  void ConfirmOutputs(StatusCallback on_finish) override {
+    driver_.RunOnWorker(on_finish, [this] { return queue_.ConfirmOutputs(); });
+  }
+  void AbortJob(const std::string& fork_id, StatusCallback on_finish) override {
+    driver_.RunOnWorker(on_finish, [this, fork_id] { return DiscardJob(fork_id); });
+  }
+
+ private:
+  template <typename Result>
+  void RunOnWorker(const JobCallback<Result>& on_finish, Result (CommandJobIo::*operation)()) {
+    driver_.RunOnWorker(on_finish, std::bind_front(operation, this));
+  }
+
+  absl::StatusOr<ProgramTraits> WaitForProgram();
+  absl::Status StartMerge();
+  absl::Status ConfigureTasks();
+  absl::Status RunSamples();
+  absl::Status SubmitTasks();
+  absl::Status MergeOutputs();
+  absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file);
+  absl::Status WriteSortedOutput();
+  absl::StatusOr<bool> CommitMergedFiles();
+  absl::Status CompleteOutput();
+  absl::Status RenameFiles();
+  absl::Status DiscardJob(const std::string& fork_id);
+  void RecordTime(std::optional<TimePoint> JobTimeline::*step);
+
+  const MapOptions& options_;
+  const AdminClient& client_;
+  JobState& state_;
+  JobDriver& driver_;
+  JobQueue& queue_;
+
+  OutputFile output_;
+  const OutputEncoding::Writer write_output_ = std::bind_front(&OutputFile::Write, &output_);
+  std::optional<OutputFile> report_;
+  OutputEncoding encoding_;
+  const std::shared_ptr<CollectionDirectory> collection_;
+  const bool is_report_stream_;
+  MergedFiles merged_files_;
+  std::unique_ptr<SortJob> sort_;  // Null without --sort.
+
+  std::shared_ptr<JobParent> parent_;
+  proto::ProgramDescription program_;
+  std::unique_ptr<TaskCutter> cutter_;
+  SplitCheckResult split_check_;
+  uint64_t first_task_id_ = 0;  // After those of the split check.
+  std::atomic<bool> has_several_tasks_ = false;
+  SideEffects side_effects_;
+};
+
+}  // namespace flockfork
