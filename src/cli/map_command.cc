@@ -66,9 +66,6 @@ void AddForkOptions(CLI::App& command, ff_fork_options& options) {
   command.add_option("--clones", options.clone_count, "Number of hosts that work on the job")
       ->required()
       ->check(CLI::Range(1U, guest_protocol::kMaxCloneCount));
-  // Accepted without effect, since the input is always streamed.
-  command.add_flag("--stream-input")->group("");
-  command.add_option("--max-streams")->group("");
   command
       .add_option("--max-attempts", options.max_attempts, "Crashes of one task that fail the job")
       ->capture_default_str()
