@@ -114,7 +114,7 @@ def write_tagged_bam(job, name, records, read_groups=("ID:a\tSM:s",)):
 
 def list_tags(read_name, mate_number):
     group_id = "ab"[int(read_name[4:]) % 2]
-    return [f"RG:Z:{group_id}", f"RX:Z:{read_name} {mate_number}", "XM:Z:AC", "ts:i:9", "ML:B:C,1,2"]
+    return [f"RG:Z:{group_id}", f"RX:Z:{read_name} {mate_number}", "XC:Z:AC", "ts:i:9", "ML:B:C,1,2"]
 
 
 def create_tagged_job(directory, command, input_count):
@@ -188,7 +188,7 @@ def test_other_read_groups_replace_those_of_the_input(
     assert read_groups == ["@RG\tID:new"] and records
     for fields in records:
         assert [tag for tag in fields if tag.startswith("RG:")] == ["RG:Z:new"]
-        assert "XM:Z:AC" in fields
+        assert "XC:Z:AC" in fields
 
 
 @pytest.mark.parametrize("arguments, has_all_bases", [([], False), (["-y"], False), (["-Y"], True)])

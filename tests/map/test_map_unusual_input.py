@@ -6,7 +6,7 @@ import subprocess
 import zlib
 
 import pytest
-from map_jobs import MapJob, generate_reads, get_aligner_command
+from map_jobs import MapJob, generate_reads
 
 READS = generate_reads()[0]
 BGZF_HEADER = bytes.fromhex("1f8b08040000000000ff060042430200")
@@ -43,8 +43,7 @@ def test_truncation_that_leaves_a_valid_file_acts_as_in_a_plain_run(shared_pool,
 def test_merged_sam_file_keeps_reads_whose_names_start_with_an_at_sign(
     shared_pool, tmp_path, index_directory
 ):
-    command = get_aligner_command("STAR", index_directory)
-    command[command.index("SAM")] = "Log"
+    command = ["STAR", "--genomeDir", str(index_directory / "star"), "--readFilesIn", "{}"]
     job = MapJob(tmp_path, command, (["@" + record for record in READS],))
     job.run_map(shared_pool)
     job.run_standalone()

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "base/unique_fd.h"
 #include "genomics/alignments/encoding_request.h"
 #include "genomics/alignments/read_group.h"
 #include "genomics/reads/task_cutter.h"
