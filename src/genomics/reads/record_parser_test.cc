@@ -162,14 +162,14 @@ TEST(RecordParserTest, RejectsCompressedFastaThatEndsInsideALineAtAFrameSize) {
   }
 }
 
-TEST(RecordParserTest, RejectsBgzfWithoutEndMarkerThatHasNoRoomForAnotherRecord) {
+TEST(RecordParserTest, FullLastBlockWithoutEndMarkerIsATruncationOnlyOfFasta) {
   const std::string bases(15'000, 'A');
   for (const std::string& record : {">a\n" + bases + "\n", "@a\n" + bases + "\n+\n" + bases + "\n",
                                     std::string("@a\nA\n+\nI\n")}) {
     std::string text;
     while (text.size() + record.size() <= 65280) text += record;
-    EXPECT_THAT(NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false)).substr(0, 99),
-                HasSubstr("truncated"));
+    const std::string result = NormalizeFile(CompressBgzf(text, /*has_end_marker=*/false));
+    EXPECT_TRUE(record[0] == '>' ? result.find("truncated") != std::string::npos : result == text);
     EXPECT_TRUE(NormalizeFile(CompressBgzf(text)) == text);
     EXPECT_TRUE(NormalizeFile(CompressBgzf(record, /*has_end_marker=*/false)) == record);
   }

@@ -115,8 +115,9 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     FF_ASSIGN_OR_RETURN(std::string path, SelectInputPath(input_value, input_paths.size()));
     input_paths.push_back(path);
     // The shim tells the mates apart by their files, but one BAM file can have both.
+    std::error_code error;  // A substitute does not exist.
     const bool repeats_first_input =
-        input_paths.size() == 2 && std::filesystem::equivalent(input_paths[0], path);
+        input_paths.size() == 2 && std::filesystem::equivalent(input_paths[0], path, error);
     if (repeats_first_input && !IsBamFile(path)) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "both inputs are the file %s; give an interleaved file once", input_paths[0]));

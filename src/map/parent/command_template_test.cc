@@ -66,6 +66,11 @@ TEST_F(CommandTemplateTest, NamesTheFirstLaneOnlyForAKnownProgram) {
             "bwa /proc/flockforkreads_1.fastq");
 }
 
+TEST_F(CommandTemplateTest, GivesEachStreamItsOwnSubstitute) {
+  EXPECT_THAT(ExpandCommand({"x", "{1}", "{2}"}, {"-", "/dev/null"})->arguments,
+              ElementsAre("x", "/proc/flockforkreads_1.fastq", "/proc/flockforkreads_2.fastq"));
+}
+
 TEST_F(CommandTemplateTest, NeverInsertsShellSyntaxIntoAScript) {
   EXPECT_THAT(GetError({"sh", "-c", "cat {}"}, {"a b;c.fq"}), HasSubstr("special characters"));
 }
