@@ -164,6 +164,11 @@ std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches
     }
     return std::nullopt;
   }
+  if (std::ranges::count(program.unobserved_arguments, config_.inputs[0].argument) > 0) {
+    // It must be a launcher, whose program has the shim. Only a script can name further readers.
+    std::erase_if(program.unobserved_arguments,
+                  [](const std::string& argument) { return !absl::StrContains(argument, ' '); });
+  }
   ExitIfFailed(LogApplicationFile(FileAccess::kRead, program.path.c_str()));
   ExitIfFailed(LogArgumentFiles(program));
   const bool has_log = clone_pid_ != 0 || GetResidentLogPath() != nullptr;
