@@ -114,7 +114,7 @@ def write_tagged_bam(job, name, records, read_groups=("ID:a\tSM:s",)):
 
 def list_tags(read_name, mate_number):
     group_id = "ab"[int(read_name[4:]) % 2]
-    return [f"RG:Z:{group_id}", f"RX:Z:{read_name} {mate_number}", "XC:Z:AC", "ts:i:9", "ML:B:C,1,2"]
+    return [f"RG:Z:{group_id}", f"RX:Z:{read_name} {mate_number}", "XC:Z:AC", "ts:i:9", "ML:B:C,1"]
 
 
 def create_tagged_job(directory, command, input_count):

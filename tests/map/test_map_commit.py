@@ -5,7 +5,7 @@ import resource
 import subprocess
 
 import pytest
-from local_pool import FLOCKFORK_PATH, wait_until
+from local_pool import wait_until
 from map_jobs import MapJob, generate_reads
 
 READS = (generate_reads()[0][:2],)

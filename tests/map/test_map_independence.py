@@ -129,8 +129,8 @@ def test_repeat_index_of_hisat2_needs_read_lengths(shared_pool, tmp_path):
     (tmp_path / "genome.fa").write_text(f">chr\n{repeat.join(spacers)}\n")
     (tmp_path / "repeats.fa").write_text(f">rep100-300\n{repeat}\n")
     (tmp_path / "repeats.info").write_text(f">rpt_0*0\trep100-300\t0\t400\t5\t0\n{positions}\n")
-    build_command = "hisat2-build --repeat-ref repeats.fa --repeat-info repeats.info genome.fa index"
-    subprocess.run(build_command.split(), cwd=tmp_path, check=True, capture_output=True)
+    build_line = "hisat2-build --repeat-ref repeats.fa --repeat-info repeats.info genome.fa index"
+    subprocess.run(build_line.split(), cwd=tmp_path, check=True, capture_output=True)
     command = f"hisat2 --no-temp-splicesite --trim3 25 -x {tmp_path}/index -U {{}}".split()
     job = MapJob(tmp_path, command, MATES[:1])
     assert_refusal(run_map(shared_pool, job), job, "or --no-repeat-index")

@@ -79,7 +79,9 @@ TEST_F(MergedFilesTest, WeightsStarStatisticsByReads) {
 
 TEST_F(MergedFilesTest, KeepsOneHeaderAndRefusesOtherFiles) {
   PlanMerge("STAR", "--outSAMtype SAM");
-  EXPECT_EQ(MergeFile("Aligned.out.sam", {"@HD\tVN:1.4\na\n", "@HD\tVN:1.4\n", "@HD\tVN:1.4\nb\n"}).value(), "@HD\tVN:1.4\na\nb\n");
+  EXPECT_EQ(MergeFile("Aligned.out.sam", {"@HD\tVN:1.4\na\n", "@HD\tVN:1.4\n", "@HD\tVN:1.4\nb\n"})
+                .value(),
+            "@HD\tVN:1.4\na\nb\n");
   EXPECT_FALSE(MergeFile("Aligned.out.bam", {"truncated"}).ok());
   EXPECT_THAT(MergeFile("Chimeric.out.sam", {""}).status().ToString(), HasSubstr("no merger"));
 }

@@ -34,8 +34,7 @@ Word OpenFile(Word directory_argument, Word path_argument, Word flags, Call call
   // Allocators open these files by syscall(2) because they cannot allocate yet.
   if (const std::string_view text = path;
       (!text.starts_with("/proc/") || strstr(path, kSubstituteNamePrefix) != nullptr) &&
-      !text.starts_with("/sys/") &&
-      (!text.starts_with("/dev/") || text.starts_with("/dev/shm/"))) {
+      !text.starts_with("/sys/") && (!text.starts_with("/dev/") || text.starts_with("/dev/shm/"))) {
     CallShim(
         [&](Shim& shim) { fd = shim.InterceptOpen(directory_fd, path, static_cast<int>(flags)); });
   }
