@@ -8,4 +8,4 @@
 
 **Fix.** It also tests etcd's own lock on the database.
 
-**Test.** The last case of `test_members_of_0_4_0_are_upgraded_in_any_groups`. It failed on the old code.
+**Test.** The last case of `test_members_of_0_4_0_are_upgraded_singly_or_together`. It failed on the old code.

@@ -12,6 +12,6 @@ beside a lagging member. That holds only if both start. Now a member without a r
 answers, and only as many others start, the newest first, as make a majority with all such members. The
 election then compares the unknown logs itself. The rest join that quorum.
 
-**Test.** `test_members_of_0_4_0_are_upgraded_in_any_groups`, which runs etcd with the options and files of
+**Test.** `test_members_of_0_4_0_are_upgraded_singly_or_together`, which runs etcd with the options and files of
 0.4.0 and needs no old program. It upgrades one at a time, two together and all together. The second case failed
 on the old code.

@@ -209,6 +209,18 @@ TEST(EtcdClientTest, AnswerOfAMinorityIsNoAnswer) {
             absl::StatusCode::kUnavailable);
 }
 
+TEST(EtcdClientTest, ThreeOfFiveMembersConfirmAnAnswerAndTwoDoNot) {
+  TestEtcd etcd(5);
+  std::vector<std::string> endpoints = etcd.GetEndpoints();
+  endpoints[0] = PickLoopbackAddress() + ":1";
+  endpoints[1] = PickLoopbackAddress() + ":1";
+  RunOperation(*GetValue(EtcdClient::Create(etcd.GetChannels(), endpoints)), MakePut("/a", "1"));
+  endpoints[2] = PickLoopbackAddress() + ":1";
+  const auto client = GetValue(EtcdClient::Create(etcd.GetChannels(), endpoints));
+  EXPECT_EQ(client->ReadRange(MakeKeyRead("/a"), Clock::now() + 2s).status().code(),
+            absl::StatusCode::kUnavailable);
+}
+
 TEST(EtcdClientTest, RepeatsAReadThatADeposedLeaderHasGranted) {
   FakeEtcd etcd;
   const auto read_revision = [&] {
