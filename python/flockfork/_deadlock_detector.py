@@ -45,8 +45,7 @@ def _read_switch_counts() -> list[list[str]] | None:
         return None  # A child can send a signal.
     counts = []
     for directory in Path("/proc/self/task").iterdir():
-        # The leader thread runs no code of the program.
-        if directory.samefile("/proc/thread-self") or directory.name == str(os.getpid()):
+        if directory.samefile("/proc/thread-self"):
             continue
         number, *arguments = (directory / "syscall").read_text().split()
         if number != _SYS_FUTEX:

@@ -1,4 +1,5 @@
-"""Finds the hooks of os.register_at_fork, by which random generators detect a fork.
+"""Runs the hooks of os.register_at_fork in a clone with a new process ID, and reseeds the standard
+library's random generators in any other clone.
 
 See journal/fork-detection.md.
 """
@@ -6,11 +7,11 @@ See journal/fork-detection.md.
 import contextlib
 import gc
 import os
+import random
 import sys
+import tempfile
 import traceback
 from collections.abc import Callable, Iterator
-from functools import partial
-from types import ModuleType
 
 Hook = Callable[[], object]
 
@@ -46,32 +47,19 @@ _BEFORE_HOOKS = _find_hook_list("before")
 _CHILD_HOOKS = _find_hook_list("after_in_child")
 
 
-def _discards_threads(module_name: str) -> bool:
-    """Other hooks of the standard library discard threads, locks and event loops."""
-    return module_name != "random" and module_name.partition(".")[0] in sys.stdlib_module_names
+def is_event_loop_running() -> bool:
+    events = sys.modules.get("asyncio.events")
+    return events is not None and events._get_running_loop() is not None
 
 
-def _applies_to_clones(hook: Hook) -> bool:
-    while isinstance(hook, partial):
-        hook = hook.func
-    instance = getattr(hook, "__self__", None)
-    if instance is None:
-        return not _discards_threads(getattr(hook, "__module__", None) or "")
-    # A method, such as that of a lock, belongs to the module that has its instance.
-    return isinstance(instance, ModuleType) or not any(
-        id(instance) in map(id, list(vars(module).values()))
-        for name, module in list(sys.modules.items())
-        if type(module) is ModuleType and _discards_threads(name)
-    )
+def reseed_generators() -> None:
+    random.seed()
+    vars(tempfile)["_name_sequence"] = None  # The next call creates a generator with a new seed.
 
 
-def collect_fork_hooks() -> list[Hook]:
-    """Returns the hooks that a clone runs, in the order of os.fork."""
-    return list(filter(_applies_to_clones, [*reversed(_BEFORE_HOOKS), *_CHILD_HOOKS]))
-
-
-def run_fork_hooks(hooks: list[Hook]) -> None:
-    for hook in hooks:
+def run_fork_hooks() -> None:
+    """In the order of os.fork."""
+    for hook in [*reversed(_BEFORE_HOOKS), *_CHILD_HOOKS]:
         try:
             hook()
         except Exception:  # As in os.fork, the other hooks still run.

@@ -19,10 +19,9 @@ from types import TracebackType
 from typing import IO, Any, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
-from ._event_loops import call_fork_function
-from ._fork_hooks import Hook, collect_fork_hooks, run_fork_hooks
+from ._fork_hooks import Hook, is_event_loop_running, reseed_generators, run_fork_hooks
 from ._interpreter import prefetch_interpreter
-from ._library import FF_FORK_CALLING_THREAD, FF_FORK_CANCELLABLE, FF_FORK_ELASTIC
+from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, FF_FORK_KEEP_PROCESS_ID
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
 from .errors import CloneFailedError, FlockforkError
@@ -256,6 +255,8 @@ def fork(
     scratch_views = take_scratch_views()
     options = create_fork_options(clone_count, min_clone_count, max_attempts, timeout)
     attributes = ForkAttributes(clone_hosts=clone_hosts.encode() or None)
+    if is_event_loop_running():  # asyncio abandons its loop in a process with another ID.
+        attributes.flags |= FF_FORK_KEEP_PROCESS_ID
     flush_standard_streams()  # Each clone would write the buffered text again.
     return fork_with_attributes(options, attributes, scratch_views)
 
@@ -281,7 +282,7 @@ def fork_with_attributes(
 ) -> Cluster:
     """Each clone calls `prepare_clone` before the program's hooks."""
     prefetch_interpreter()
-    fork_hooks = collect_fork_hooks()
+    parent_pid = os.getpid()
     interrupts: list[BaseException] = []
     checks = _catch_interrupts(interrupts)
     next(checks)
@@ -290,11 +291,7 @@ def fork_with_attributes(
     handle = ctypes.c_void_p()
     try:
         apply_scratch_marks(scratch_views)
-        arguments = (options, attributes, handle)
-        if attributes.flags & FF_FORK_CALLING_THREAD:
-            result = library.ff_fork_with_attributes(*arguments)
-        else:
-            result = call_fork_function(library.ff_fork_with_attributes, *arguments)
+        result = library.ff_fork_with_attributes(options, attributes, handle)
         if interrupts:
             raise interrupts.pop()
         member_id = check_result(result)
@@ -303,7 +300,7 @@ def fork_with_attributes(
         clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
         cluster = Cluster(handle, member_id, clone_count)
         if cluster.is_clone:
-            _run_clone_hooks(cluster.member_id, prepare_clone, fork_hooks)
+            _run_clone_hooks(cluster.member_id, prepare_clone, parent_pid)
         return cluster
     except BaseException:
         # A signal that arrives before the capture raises in the parent and in every clone.
@@ -335,15 +332,18 @@ def _close_handle(handle: ctypes.c_void_p) -> None:
 def register_clone_hook(hook: Callable[[int], object]) -> None:
     """Makes each clone of every later fork call `hook(clone_id)` before fork() returns."""
     if not _clone_hooks:
-        # A hook without effect, which lifts the library's refusal of a skipped fork handler.
+        # A hook without effect, which lifts the library's refusal of an embedded OpenSSL.
         check_result(library.ff_register_clone_hook(ctypes.CDLL(None).getpid, None))
     _clone_hooks.append(hook)
 
 
-def _run_clone_hooks(clone_id: int, prepare_clone: Hook, fork_hooks: list[Hook]) -> None:
+def _run_clone_hooks(clone_id: int, prepare_clone: Hook, parent_pid: int) -> None:
     try:
         prepare_clone()
-        run_fork_hooks(fork_hooks)
+        if os.getpid() == parent_pid:
+            reseed_generators()
+        else:
+            run_fork_hooks()
         for hook in _clone_hooks:
             hook(clone_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.

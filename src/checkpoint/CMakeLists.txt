@@ -1,6 +1,6 @@
 # The agent is linked into libflockfork. Its snapshot process and clones run on stacks that no
 # sanitizer knows, and must not write to the guest's memory.
-set(agent_sources agent/guest_agent.cc agent/leader_thread.cc agent/trampolines.S)
+set(agent_sources agent/guest_agent.cc agent/trampolines.S)
 flockfork_add_library(guest_agent SOURCES ${agent_sources})
 set_target_properties(ff_guest_agent PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 target_compile_options(ff_guest_agent PRIVATE

@@ -163,10 +163,6 @@ absl::Status ImageCapture::DescribeSnapshot(const std::shared_ptr<SnapshotProces
   FF_ASSIGN_OR_RETURN(
       origins_, PageOrigins::Describe(snapshot, mappings_.GetMappings(), altered_ranges, *image_));
   FF_RETURN_IF_ERROR(snapshot->CheckAlive(deadline));
-  if (request_.parent_pid != 0) {
-    FF_ASSIGN_OR_RETURN(const std::string status_text, ReadProcFile(request_.parent_pid, "status"));
-    descriptor_.set_parent_pid(ParseInnerTid(status_text));
-  }
   descriptor_.set_format_version(kDescriptorFormatVersion);
   FF_ASSIGN_OR_RETURN(*descriptor_.mutable_platform(), GetGuestPlatform(request_.guest.pid));
   is_complete_ = true;

@@ -126,8 +126,8 @@ TEST_F(SnapshotTest, RecordsUntouchedAndWholeScratchPagesAsZero) {
 TEST_F(SnapshotTest, ResumePagesAreFewAndIncludeTheCallersCodeAndStack) {
   const proto::Descriptor descriptor = CaptureGuest().value()->GetDescriptor();
   user_regs_struct registers{};
-  ASSERT_EQ(descriptor.threads(1).tid(), descriptor.calling_tid());
-  std::memcpy(&registers, descriptor.threads(1).registers().data(), sizeof registers);
+  ASSERT_EQ(descriptor.threads(0).tid(), descriptor.calling_tid());
+  std::memcpy(&registers, descriptor.threads(0).registers().data(), sizeof registers);
   const RangeSet ranges = PredictResumeRanges(descriptor);
   for (const uint64_t address : {registers.rip, registers.rsp, registers.rdi}) {
     EXPECT_FALSE(ranges.FindOverlaps({address, 1}).empty()) << std::hex << address;

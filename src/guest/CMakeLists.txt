@@ -10,9 +10,8 @@ set(call_sources
 flockfork_add_library(guest_calls SOURCES ${call_sources} LIBRARIES ff_base)
 
 add_library(flockfork SHARED ${call_sources}
-  capture_child.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
-  capability_change.cc epoll_restart.cc futex_retry.cc handler_calls.cc
-  hints.cc image_advice.cc own_mappings.cc split_remap.cc)
+  capture_child.cc clone_model.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
+  futex_retry.cc hints.cc image_advice.cc own_mappings.cc random_generators.cc split_remap.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)
@@ -22,8 +21,7 @@ target_link_libraries(flockfork PRIVATE ff_guest_agent)
 target_link_options(flockfork PRIVATE
   LINKER:-z,now LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(flockfork PROPERTIES SOVERSION 0)
-# The leader thread of a clone and an exit handler execute this library, so dlclose must not
-# unmap it.
+# An exit handler executes this library, so dlclose must not unmap it.
 target_link_options(flockfork PRIVATE LINKER:-z,nodelete)
 # The library calls its own madvise even if it was loaded after the C library.
 target_link_options(flockfork PRIVATE LINKER:-Bsymbolic-functions)

@@ -1,50 +1,36 @@
 #include "guest/capture_child.h"
 
 #include <dlfcn.h>
-#include <link.h>
 #include <poll.h>
 #include <stdio_ext.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <climits>
 #include <csignal>
 #include <cstring>
 
 #include "base/socket_io.h"
 #include "guest/last_error.h"
+#include "guest/loaded_modules.h"
 
 namespace flockfork::guest {
 namespace {
-
-struct OpenMpSearch {
-  size_t skipped_count;
-  char path[PATH_MAX];
-};
-
-// A callback of dl_iterate_phdr(3). Python packages bring copies such as libgomp-a34b3233.so.
-int FindOpenMpRuntime(dl_phdr_info* module, size_t /*size*/, void* argument) {
-  auto& search = *static_cast<OpenMpSearch*>(argument);
-  if (std::strstr(module->dlpi_name, "/libgomp") == nullptr || search.skipped_count-- > 0) return 0;
-  snprintf(search.path, sizeof search.path, "%s", module->dlpi_name);
-  return 1;
-}
 
 // GNU OpenMP has no fork handler, so a parallel region in a child would wait forever for the
 // calling thread's idle workers. The parent starts new ones at its next region.
 void StopOpenMpWorkers() {
   constexpr int kSoftPause = 1;  // omp_pause_soft.
-  for (size_t index = 0;; ++index) {
-    OpenMpSearch search{index};
-    if (dl_iterate_phdr(FindOpenMpRuntime, &search) == 0) return;
-    void* const runtime = dlopen(search.path, RTLD_LAZY | RTLD_NOLOAD);
-    if (runtime == nullptr) continue;
+  VisitModulePaths([](const char* path) {
+    // Python packages bring copies such as libgomp-a34b3233.so.
+    if (std::strstr(path, "/libgomp") == nullptr) return;
+    void* const runtime = dlopen(path, RTLD_LAZY | RTLD_NOLOAD);
+    if (runtime == nullptr) return;
     if (void* const function = dlsym(runtime, "omp_pause_resource_all"); function != nullptr) {
       reinterpret_cast<int (*)(int)>(function)(kSoftPause);
     }
     dlclose(runtime);
-  }
+  });
 }
 
 bool IsUnreapedChild(pid_t pid) {

@@ -19,11 +19,11 @@
 #include "checkpoint/agent/trampolines.h"
 #include "guest/atomic_list.h"
 #include "guest/capture_child.h"
+#include "guest/clone_model.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/exit_report.h"
 #include "guest/fork_arguments.h"
-#include "guest/fork_handlers.h"
 #include "guest/fork_lock.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
@@ -65,27 +65,26 @@ class ScopedSignalMask {
   sigset_t previous_mask_{};
 };
 
-// A program with a clone hook has its own way to reseed generators.
-int CollectForkHandlers(uint32_t flags, ForkHandlers& handlers) {
-  const int error = handlers.CollectHandlers();
+int ChooseCloneModel(uint32_t flags, CloneModel& model) {
+  const CancellationGuard cancellation_guard;
   bool has_hook = false;
   clone_hooks.VisitOldestFirst([&](CloneHook /*hook*/) { has_hook = true; });
-  if (error != 0 || has_hook || (flags & FF_FORK_CALLING_THREAD) != 0) return error;
-  return handlers.RefuseSkippedGenerators();
+  return model.ChooseModel(flags, has_hook);
 }
 
 // The steps of one fork, numbered as in guest_protocol.h.
 class ForkExchange {
  public:
   ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes,
-               const ForkHints& hints)
+               const ForkHints& hints, bool has_new_process_id)
       : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
         is_cancelled_((attributes.flags & FF_FORK_CANCELLABLE) != 0 ? attributes.is_cancelled
                                                                     : nullptr),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs),
-        hints_(hints) {}
+        hints_(hints),
+        replaced_pid_(has_new_process_id ? getpid() : 0) {}
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
@@ -130,7 +129,8 @@ class ForkExchange {
       AgentRole role = AgentRole::kParent;
       userfaultfd_owner.Reset();
       agent_error = RunCheckpointAgent(connection_.GetFd(), &role, parent_userfaultfd,
-                                       deadline_.Extend(kReplyGraceMs).GetRemainingMilliseconds());
+                                       deadline_.Extend(kReplyGraceMs).GetRemainingMilliseconds(),
+                                       replaced_pid_);
       if (role == AgentRole::kClone) return FinishInClone();
       if (captures_child) ExitCaptureChild(agent_error);
       if (agent_error == -ETIMEDOUT) {
@@ -254,6 +254,7 @@ class ForkExchange {
   int (*is_cancelled_)();
   Deadline deadline_;
   const ForkHints& hints_;
+  pid_t replaced_pid_;
   DaemonConnection connection_{GetLocalSocketPath()};
   ForkGrant grant_;
 };
@@ -274,18 +275,18 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
   // Allocated first, because nothing may fail after the commit.
   MallocPtr<ff_cluster> handle = AllocateZeroed<ff_cluster>();
   if (!handle) return SetLastError(-ENOMEM, "ff_fork: no memory for the handle");
-  ForkHandlers fork_handlers;
-  if (const int error = CollectForkHandlers(attributes->flags, fork_handlers); error != 0) {
-    return error;
-  }
+  CloneModel model;
+  if (const int error = ChooseCloneModel(attributes->flags, model); error != 0) return error;
 
-  if (const int error = ForkExchange(*options, *attributes, hints).Run(*handle); error != 0) {
+  if (const int error =
+          ForkExchange(*options, *attributes, hints, model.HasNewProcessId()).Run(*handle);
+      error != 0) {
     return error;
   }
   const uint32_t member_id = handle->grant.member_id;
   *cluster = handle.release();
   if (member_id != 0) {
-    fork_handlers.RunInClone();
+    model.NotifyLibraries();
     clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
   }
   return static_cast<int>(member_id);
@@ -310,8 +311,8 @@ extern "C" int ff_fork(const ff_fork_options* options, ff_cluster** cluster) {
 }
 
 extern "C" int ff_check_fork() {
-  ForkHandlers fork_handlers;
-  if (const int error = CollectForkHandlers(/*flags=*/0, fork_handlers); error != 0) return error;
+  CloneModel model;
+  if (const int error = ChooseCloneModel(/*flags=*/0, model); error != 0) return error;
   const Deadline deadline(kDefaultTimeoutMs + kReplyGraceMs);
   ForkLock lock;
   DaemonConnection connection(GetLocalSocketPath());

@@ -48,7 +48,8 @@ size_t MeasureCloneHosts(const char* clone_hosts) {
 }
 
 int ValidateAttributes(const ff_fork_attributes& attributes) {
-  if ((attributes.flags & ~(guest_protocol::kAllForkFlags | FF_FORK_CANCELLABLE)) != 0) {
+  constexpr uint32_t kLibraryFlags = FF_FORK_CANCELLABLE | FF_FORK_KEEP_PROCESS_ID;
+  if ((attributes.flags & ~(guest_protocol::kAllForkFlags | kLibraryFlags)) != 0) {
     return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", attributes.flags);
   }
   if (attributes.task_queue != nullptr && attributes.task_queue->queue_id == 0) {

@@ -7,7 +7,6 @@
 #include <cstdint>
 
 #include "base/page.h"
-#include "checkpoint/agent/leader_thread.h"
 #include "process/raw_syscall.h"
 
 namespace flockfork {
@@ -46,7 +45,6 @@ int64_t InterposeSyscall(int64_t number, uint64_t first, uint64_t second, uint64
       result = InvokeSyscall(number, first, second, third, fourth, fifth, sixth);
     }
   }
-  if (result == 0 && number == SYS_capset) CopyCapabilitiesToLeader();
   constexpr int64_t kMaxErrorNumber = 4095;
   if (result >= 0 || result < -kMaxErrorNumber) return result;
   errno = static_cast<int>(-result);

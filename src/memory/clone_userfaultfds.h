@@ -29,7 +29,6 @@ struct CloneUserfaultfds {
   UniqueFd reference_ring;
   // The ImageMapping::complete_ranges that were populated before the registration.
   std::vector<AddressRange> populated_ranges;
-  bool has_idle_leader = false;  // Whether the thread group leader runs none of the program.
 };
 
 // The empty memfd behind the two pages of the fork barrier. A nested fork omits them by this name.

@@ -11,7 +11,7 @@ namespace flockfork {
 inline constexpr uint32_t kDescriptorFormatVersion = 5;
 inline constexpr size_t kMaxDescriptorBytes = size_t{32} << 20;
 
-inline constexpr int kMaxThreadCount = 4096;    // Without the idle leader thread.
+inline constexpr int kMaxThreadCount = 4096;
 inline constexpr int kMaxMappingCount = 60000;  // Below the default of vm.max_map_count.
 inline constexpr int kMaxFdCount = 4096;
 inline constexpr int kMaxFdNumber = 1 << 20;

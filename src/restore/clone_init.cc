@@ -142,7 +142,7 @@ int32_t CreateGuestProcess() {
   if (child_pid != 0) return static_cast<int32_t>(child_pid);
   InvokeSyscall(SYS_close_range, kFuseSocketFd, kExitPipeFd, 0);
   if (request.has_user_namespace != 0) MountProcfs();
-  SetLastPid(request.pid);
+  SetLastPid(request.last_pid);
   SendReport(Step::kGuestProcess, reinterpret_cast<int64_t>(syscall_instruction));
   while (true) InvokeSyscall(SYS_pause);
 }

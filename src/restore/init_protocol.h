@@ -36,6 +36,7 @@ enum class Step : int64_t {
 
 struct GuestRequest {
   int32_t pid;
+  int32_t last_pid;  // The guest's new threads and processes get the IDs that follow it.
   int32_t has_user_namespace;
   int32_t has_network_namespace;
 };

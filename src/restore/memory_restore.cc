@@ -173,7 +173,7 @@ absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, Fd
   const int number = fd_table.AllocateNumber();
   FF_ASSIGN_OR_RETURN(const uint64_t address, MapSealedPages(number, 2 * kPageSize, restorer));
   fd_table.CloseNumber(number);
-  CloneUserfaultfds fds{.has_idle_leader = true};
+  CloneUserfaultfds fds;
   FF_ASSIGN_OR_RETURN(fds.memory,
                       TakeUserfaultfd(memory_number, CloneUserfaultfds::kMemoryFeatures, fd_table));
   FF_ASSIGN_OR_RETURN(fds.fork_barrier,

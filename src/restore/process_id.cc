@@ -12,13 +12,13 @@ namespace flockfork {
 
 namespace {
 
-// Makes the paths that the guest has opened through /proc/self lead to the process `new_pid`.
-void RenameProcPaths(pid_t old_pid, pid_t new_pid, proto::Descriptor& descriptor) {
-  const std::string prefix = absl::StrCat("/proc/", old_pid);
+// Replaces `old_prefix` in the paths that the guest has opened, if it ends at a path component.
+void RenamePaths(const std::string& old_prefix, const std::string& new_prefix,
+                 proto::Descriptor& descriptor) {
   for (proto::OpenFile& file : *descriptor.mutable_open_files()) {
     absl::string_view rest = file.host_path();
-    if (absl::ConsumePrefix(&rest, prefix) && (rest.empty() || rest.front() == '/')) {
-      file.set_host_path(absl::StrCat("/proc/", new_pid, rest));
+    if (absl::ConsumePrefix(&rest, old_prefix) && (rest.empty() || rest.front() == '/')) {
+      file.set_host_path(absl::StrCat(new_prefix, rest));
     }
   }
 }
@@ -32,16 +32,28 @@ pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid) {
   return min_pid;
 }
 
-absl::Status AssignProcessId(proto::Descriptor& descriptor) {
+absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor) {
   constexpr pid_t kMinPid = 2;
   FF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile("/proc/sys/kernel/pid_max"));
   const auto pid_limit = static_cast<pid_t>(ParseNumber(text));
   const auto offset = static_cast<pid_t>(GenerateRandom<uint64_t>() % (pid_limit - kMinPid));
   const pid_t pid = FindUnusedPid(descriptor, kMinPid + offset);
-  const pid_t new_pid = pid < pid_limit ? pid : FindUnusedPid(descriptor, kMinPid);
+  return pid < pid_limit ? pid : FindUnusedPid(descriptor, kMinPid);
+}
+
+absl::Status AssignProcessId(proto::Descriptor& descriptor) {
+  if (descriptor.parent_pid() == 0) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const pid_t new_pid, GenerateUnusedPid(descriptor));
+  const std::string directory = absl::StrCat("/proc/", new_pid);
   for (const pid_t old_pid : {descriptor.threads(0).tid(), descriptor.parent_pid()}) {
-    RenameProcPaths(old_pid, new_pid, descriptor);
+    RenamePaths(absl::StrCat("/proc/", old_pid), directory, descriptor);
+    RenamePaths(absl::StrCat(directory, "/task/", old_pid),
+                absl::StrCat(directory, "/task/", new_pid), descriptor);
   }
+  for (proto::PosixTimer& timer : *descriptor.mutable_posix_timers()) {
+    if (timer.target_tid() == descriptor.calling_tid()) timer.set_target_tid(new_pid);
+  }
+  descriptor.set_calling_tid(new_pid);
   descriptor.mutable_threads(0)->set_tid(new_pid);
   return absl::OkStatus();
 }

@@ -11,7 +11,7 @@
 
 namespace flockfork::agent_protocol {
 
-inline constexpr uint32_t kVersion = 5;
+inline constexpr uint32_t kVersion = 6;
 
 // See trampolines.S.
 struct Trampolines {
@@ -22,8 +22,8 @@ struct Trampolines {
 
 struct Hello {
   int32_t tid = 0;
-  int32_t leader_tid = 0;  // See LeaderThread for these two.
-  int32_t main_tid = 0;
+  int32_t pid = 0;
+  int32_t replaced_pid = 0;  // See RunCheckpointAgent.
   int32_t connection_fd = -1;
   int32_t userfaultfd = -1;         // For RegistrationProbe. Open until the first command, or -1.
   int32_t peer_pid = 0;             // For ThreadQuery. Exists until kFinish, or 0.

@@ -16,7 +16,6 @@
 #include "base/page.h"
 #include "base/socket_io.h"
 #include "checkpoint/agent/agent_protocol.h"
-#include "checkpoint/agent/leader_thread.h"
 #include "checkpoint/agent/trampolines.h"
 #include "process/raw_syscall.h"
 
@@ -218,7 +217,8 @@ void AnswerCommand(int connection_fd, const Command& command, int attached_fd) {
 
 struct AgentContext {
   int connection_fd = -1;
-  LeaderThread leader;
+  pid_t replaced_pid = 0;
+  pid_t* tid_address = nullptr;  // The C library's copy of the thread ID, if that changes.
   void* jump_buffer[5] = {};
   volatile int64_t report_result = 0;  // Written between the setjmp and the longjmp.
 };
@@ -226,7 +226,9 @@ struct AgentContext {
 // Until its report, a clone has only the resume pages: the code next to this function, the stack
 // and the threads' control data. So this calls nothing. The other threads are still stopped.
 [[noreturn, gnu::noinline, gnu::flatten]] void ResumeInClone(AgentContext& context) {
-  *context.leader.tid_address = static_cast<pid_t>(InvokeSyscall(SYS_getpid));
+  if (context.tid_address != nullptr) {
+    *context.tid_address = static_cast<pid_t>(InvokeSyscall(SYS_gettid));
+  }
   const char report = agent_protocol::kCloneStarted;
   context.report_result =
       InvokeSyscall(SYS_sendto, context.connection_fd, &report, 1, MSG_NOSIGNAL);
@@ -259,8 +261,8 @@ bool WaitForCommand(int connection_fd, int64_t deadline_ms) {
   const MarkerPage marker;
   const agent_protocol::Hello hello{
       .tid = static_cast<int32_t>(InvokeSyscall(SYS_gettid)),
-      .leader_tid = context.leader.tid,
-      .main_tid = context.leader.main_tid,
+      .pid = static_cast<int32_t>(InvokeSyscall(SYS_getpid)),
+      .replaced_pid = context.replaced_pid,
       .connection_fd = connection_fd,
       .userfaultfd = userfaultfd.Get(),
       .peer_pid = peer.GetPid(),
@@ -285,17 +287,16 @@ bool WaitForCommand(int connection_fd, int64_t deadline_ms) {
 
 }  // namespace
 
-int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd, int timeout_ms) {
-  AgentContext context{.connection_fd = connection_fd, .leader = StartLeaderThread()};
+int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd, int timeout_ms,
+                       pid_t replaced_pid) {
+  AgentContext context{.connection_fd = connection_fd, .replaced_pid = replaced_pid};
+  if (replaced_pid != 0 && prctl(PR_GET_TID_ADDRESS, &context.tid_address) != 0) return -errno;
   // The builtin needs no page of the C library, each of which would cost a clone a page fault.
   if (__builtin_setjmp(context.jump_buffer) == 0) {
     *role = AgentRole::kParent;
-    const int error = ServeCapture(context, parent_userfaultfd, timeout_ms);
-    if (context.leader.tid > 0) StopLeaderThread();
-    return error;
+    return ServeCapture(context, parent_userfaultfd, timeout_ms);
   }
   *role = AgentRole::kClone;
-  RetainLeaderThread();
   return context.report_result < 0 ? static_cast<int>(context.report_result) : 0;
 }
 

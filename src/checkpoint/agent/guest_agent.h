@@ -2,6 +2,8 @@
 // nothing but the C library.
 #pragma once
 
+#include <sys/types.h>
+
 namespace flockfork {
 
 enum class AgentRole { kParent, kClone };
@@ -18,7 +20,10 @@ enum class AgentRole { kParent, kClone };
 // of an unused userfaultfd there.
 //
 // Unless `timeout_ms` is -1, the result is -ETIMEDOUT if the daemon has not finished by then.
+//
+// Clones keep the process ID if `replaced_pid` is 0. Otherwise the process must have one thread,
+// and each clone gets an ID that differs from both `replaced_pid` and that of this process.
 int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd = -1,
-                       int timeout_ms = -1);
+                       int timeout_ms = -1, pid_t replaced_pid = 0);
 
 }  // namespace flockfork

@@ -249,7 +249,7 @@ struct MountInspector {
 
 absl::Status NamespaceCapture::ListNamespaces(pid_t pid, pid_t caller_tid,
                                               proto::Confinement& confinement) {
-  // Namespaces belong to a thread, and the leader of a clone never changes its own.
+  // Namespaces belong to a thread, so those of the caller can differ from the main thread's.
   confinement.set_namespace_flags(GetNamespaceFlags(caller_tid) |
                                   (pid == caller_tid ? 0 : GetNamespaceFlags(pid)));
   if ((confinement.namespace_flags() & CLONE_NEWNET) != 0) {

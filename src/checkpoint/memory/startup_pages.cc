@@ -112,8 +112,9 @@ RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
   constexpr uint64_t kAgentDistanceBytes = 2048;
   // The restorer populates the arguments and the environment, for /proc/PID/cmdline.
   std::vector<AddressRange> ranges = {GetArgumentPages(descriptor.address_space())};
-  // The agent writes the leader's new ID there.
-  ranges.push_back(GetPagesAround(descriptor.threads(0).clear_tid_address(), 0));
+  if (descriptor.parent_pid() != 0) {  // The agent writes the thread's new ID there.
+    ranges.push_back(GetPagesAround(descriptor.threads(0).clear_tid_address(), 0));
+  }
   for (const proto::Thread& thread : descriptor.threads()) {
     // The kernel writes there when the restorer registers the area.
     ranges.push_back(GetPagesAround(thread.rseq_address(), 0));

@@ -104,11 +104,6 @@ bool MoveThreadToFront(pid_t tid, proto::Descriptor& descriptor) {
 absl::StatusOr<std::unique_ptr<GuestThreads>> GuestThreads::Attach(
     const PeerIdentity& guest, const agent_protocol::Hello& hello, bool has_collapse_filter,
     TimePoint deadline) {
-  if (hello.leader_tid < 0) {
-    return absl::ResourceExhaustedError(
-        absl::StrCat("the guest could not start a thread: ",
-                     std::strerror(static_cast<int>(-int64_t{hello.leader_tid}))));
-  }
   FF_ASSIGN_OR_RETURN(const pid_t tid, FindThread(guest.pid, hello.tid));
   FF_ASSIGN_OR_RETURN(std::string status_text, ReadProcFile(tid, "status"));
   FF_RETURN_IF_ERROR(CheckOwnership(guest, status_text));
@@ -196,7 +191,7 @@ void GuestThreads::ResumeThreads() {
 
 absl::Status GuestThreads::AttachOtherThreads() {
   FF_ASSIGN_OR_RETURN(std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
-  if (tids.size() > kMaxThreadCount + 1) {
+  if (tids.size() > kMaxThreadCount) {
     return MakeRefusal("the process has %d threads, and the limit is %d", tids.size() - 1,
                        kMaxThreadCount);
   }
@@ -455,13 +450,14 @@ absl::Status GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
       *descriptor.add_threads() = std::move(description);
     }
   }
-  // The leader blocks all signals, and the kernel then prefers the thread that was created next.
-  const bool has_main_thread = MoveThreadToFront(hello_.main_tid, descriptor);
-  if (hello_.leader_tid == hello_.tid || !MoveThreadToFront(hello_.leader_tid, descriptor)) {
+  if (!MoveThreadToFront(hello_.pid, descriptor)) {
     return absl::InvalidArgumentError(
-        absl::StrFormat("leader_tid=%d is not an idle thread of the guest", hello_.leader_tid));
+        absl::StrFormat("pid=%d is not a thread of the guest", hello_.pid));
   }
-  if (has_main_thread) descriptor.mutable_threads(0)->set_name(descriptor.threads(1).name());
+  if (hello_.replaced_pid != 0 && descriptor.threads_size() > 1) {
+    return MakeRefusal("a second thread started during the call; repeat the call");
+  }
+  descriptor.set_parent_pid(hello_.replaced_pid);
   return absl::OkStatus();
 }
 

@@ -85,7 +85,10 @@ std::optional<uint64_t> CountIdleThreadSwitches(pid_t clone_pid, size_t receiver
         !ReadProcFile(clone_pid, absl::StrCat("task/", tid, "/children")).value_or("").empty()) {
       return std::nullopt;
     }
-    if (tid == clone_pid) continue;  // The leader thread runs no code of the program.
+    if (tid == clone_pid &&
+        FindField(ReadProcFile(tid, "status").value_or(""), "State").find('Z') == 0) {
+      continue;  // The main thread has exited.
+    }
     if (IsInUntimedFutexWait(tid)) {
       const std::string status = ReadProcFile(tid, "status").value_or("");
       switch_count += ParseNumber(FindField(status, "voluntary_ctxt_switches"));

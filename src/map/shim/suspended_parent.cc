@@ -30,6 +30,11 @@ int ForkWithParameters(const map_protocol::ForkParameters& parameters, const cha
   attributes.label = parameters.label.data();
   attributes.clone_hosts = *clone_hosts != '\0' ? clone_hosts : nullptr;
   attributes.task_queue = &parameters.queue_address;
+  // The program does not expect a fork, so it can hold any lock and remember its process ID.
+  attributes.flags |= FF_FORK_KEEP_PROCESS_ID;
+  // A task may repeat a plain run's random values, so an embedded OpenSSL is not refused.
+  [[maybe_unused]] static const int kHookError =
+      ff_register_clone_hook([](uint32_t, void*) {}, nullptr);
   return ff_fork_with_attributes(&parameters.options, &attributes, cluster);
 }
 

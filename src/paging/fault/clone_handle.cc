@@ -58,8 +58,7 @@ std::optional<ShrinkingMove> ParseShrinkingMove(absl::string_view syscall_text) 
 
 }  // namespace
 
-absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
-                                              const CloneUserfaultfds& userfaultfds) {
+absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd) {
   CloneHandle handle;
   handle.pid_ = pid;
   FF_ASSIGN_OR_RETURN(handle.pidfd_, OpenPidfd(pid));
@@ -69,7 +68,6 @@ absl::StatusOr<CloneHandle> CloneHandle::Open(pid_t pid, int kill_pidfd,
   handle.inner_pid_ = ParseInnerTid(status_text);
   handle.kill_pidfd_.Reset(fcntl(kill_pidfd, F_DUPFD_CLOEXEC, 0));
   if (!handle.kill_pidfd_.IsValid()) return MakeErrnoError("dup(kill_pidfd=%d)", kill_pidfd);
-  handle.has_idle_leader_ = userfaultfds.has_idle_leader;
   return handle;
 }
 
@@ -83,7 +81,9 @@ int CloneHandle::CollapseBlock(uint64_t address) const {
 
 bool CloneHandle::MayMapImageBlock(uint64_t address) const {
   const auto mappings = ReadMappings(pid_, "maps");
-  return !mappings.ok() || std::ranges::any_of(*mappings, [&](const ProcMapping& mapping) {
+  // The list is empty once the main thread has exited.
+  if (!mappings.ok() || mappings->empty()) return true;
+  return std::ranges::any_of(*mappings, [&](const ProcMapping& mapping) {
     return mapping.name == kImageMappingName && mapping.range.address <= address &&
            address + kHugePageSize <= mapping.range.GetEnd();
   });
@@ -105,13 +105,12 @@ absl::StatusOr<CloneHandle::ForkAdvice> CloneHandle::ReadForkAdvice(Processes pr
 
 bool CloneHandle::AreSingleThreaded(Processes processes) const {
   const auto paths = ListProcessPaths(processes);
-  const nlink_t max_thread_count = processes == Processes::kClone && has_idle_leader_ ? 2 : 1;
   return paths.ok() && std::ranges::all_of(*paths, [&](const std::string& path) {
            // The directory has two links of its own, and one for each thread.
            struct stat attributes {};
            if (stat(absl::StrCat("/proc/self/", path, "/task").c_str(), &attributes) != 0)
              return errno == ENOENT;
-           return attributes.st_nlink <= 2 + max_thread_count;
+           return attributes.st_nlink <= 3;
          });
 }
 

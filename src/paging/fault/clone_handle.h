@@ -28,8 +28,7 @@ class CloneHandle {
   };
 
   // Call it before guest code has run. Duplicates `kill_pidfd`; see Generation::AttachClone.
-  static absl::StatusOr<CloneHandle> Open(pid_t pid, int kill_pidfd,
-                                          const CloneUserfaultfds& userfaultfds);
+  static absl::StatusOr<CloneHandle> Open(pid_t pid, int kill_pidfd);
 
   // Kills the clone's PID namespace.
   void Kill() const;
@@ -61,7 +60,6 @@ class CloneHandle {
   UniqueFd proc_directory_;  // The /proc of the clone's PID namespace.
   pid_t pid_ = 0;
   int inner_pid_ = 0;
-  bool has_idle_leader_ = false;
 };
 
 }  // namespace flockfork

@@ -26,7 +26,7 @@ absl::StatusOr<std::unique_ptr<CloneMemory>> AttachedClone::Create(
     std::shared_ptr<ReceivedImage> image, PagerContext& context, CloneUserfaultfds userfaultfds,
     pid_t pid, int kill_pidfd, std::function<void(absl::Status)> on_failure) {
   absl::Cleanup kill_clone = [kill_pidfd] { KillProcess(kill_pidfd); };
-  FF_ASSIGN_OR_RETURN(CloneHandle handle, CloneHandle::Open(pid, kill_pidfd, userfaultfds));
+  FF_ASSIGN_OR_RETURN(CloneHandle handle, CloneHandle::Open(pid, kill_pidfd));
   std::unique_ptr<AttachedClone> clone(new AttachedClone(std::move(image)));
   AttachedClone* self = clone.get();
   FF_ASSIGN_OR_RETURN(self->handler_,

@@ -16,6 +16,7 @@
 #include "process/process_socket.h"
 #include "process/raw_syscall.h"
 #include "restore/init_protocol.h"
+#include "restore/process_id.h"
 #include "system/private_descriptors.h"
 #include "system/procfs.h"
 
@@ -160,8 +161,9 @@ absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
   // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
   // value may be forbidden, which is harmless.
   WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
+  FF_ASSIGN_OR_RETURN(const pid_t last_pid, GenerateUnusedPid(descriptor));
   const init_protocol::GuestRequest request{
-      descriptor.threads(0).tid(), descriptor.confinement().has_user_namespace() ? 1 : 0,
+      descriptor.threads(0).tid(), last_pid, descriptor.confinement().has_user_namespace() ? 1 : 0,
       (descriptor.confinement().namespace_flags() & CLONE_NEWNET) != 0 ? 1 : 0};
   FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &request, sizeof request, cgroup_fd));
   Report report{};
