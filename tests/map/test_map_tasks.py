@@ -96,9 +96,9 @@ def test_job_needs_no_spare_for_a_lost_host(create_pool, tmp_path, action):
 def test_threads_of_the_program_do_not_run_in_the_worker(shared_pool, tmp_path):
     # The thread reports each copy of the process whose main thread does not get its input.
     setup = """import threading
-parent_pid = os.getpid()
+parent_namespace = os.readlink("/proc/self/ns/pid")
 def report_missing_input():
-    while os.getpid() == parent_pid: time.sleep(0.01)
+    while os.readlink("/proc/self/ns/pid") == parent_namespace: time.sleep(0.01)
     time.sleep(3)
     if "text" not in globals(): os.mkdir("marker")
 threading.Thread(target=report_missing_input).start()"""

@@ -232,11 +232,39 @@ def test_clones_reseed_and_run_hooks(run_script):
     """)
 
 
-def test_clones_run_at_fork_hooks_and_keep_their_threads(run_script):
+def test_threaded_clones_keep_their_threads_and_reseed_generators(run_script):
     run_script("""
-        import concurrent.futures
+        import concurrent.futures, ctypes, ssl
         executor = concurrent.futures.ThreadPoolExecutor(1)
-        worker = executor.submit(threading.current_thread).result()
+        parent_pid, gnutls = os.getpid(), ctypes.CDLL("libgnutls.so.30")
+        os.register_at_fork(after_in_child=os.abort)
+        def generate_tokens():
+            buffer = ctypes.create_string_buffer(16)
+            assert os.getpid() == parent_pid and gnutls.gnutls_rnd(0, buffer, 16) == 0
+            worker_token = executor.submit(ssl.RAND_bytes, 16).result()
+            return worker_token, ssl.RAND_bytes(16), buffer.raw, random.random(), tempfile.mktemp()
+        generate_tokens()
+        rows = [*call_in_each_clone(generate_tokens, clone_count=3), generate_tokens()]
+        assert len({token for row in rows for token in row}) == 20, rows
+    """)
+
+
+def test_threaded_fork_with_embedded_openssl_needs_a_clone_hook(run_script, tmp_path):
+    options = ["-shared", "-Wl,-u,RAND_bytes,--exclude-libs,ALL", "-l:libcrypto.a"]
+    subprocess.run(["cc", "-o", tmp_path / "embedded.so", *options], check=True)
+    run_script(f"""
+        import ctypes
+        ctypes.CDLL("{tmp_path}/embedded.so")
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        with expect_error(OSError, "embedded.so; reseed it in a clone hook"):
+            fork(1)
+        flockfork.register_clone_hook(lambda clone_id: None)
+        assert call_in_each_clone(os.getpid, clone_count=1) == [os.getpid()]
+    """)
+
+
+def test_clones_of_one_thread_run_at_fork_hooks(run_script):
+    run_script("""
         lock, generator, buffer = threading.Lock(), random.Random(1), [os.urandom(8)]
         def reseed_and_unlock():
             generator.seed()
@@ -245,8 +273,7 @@ def test_clones_run_at_fork_hooks_and_keep_their_threads(run_script):
         os.register_at_fork(before=lock.acquire, after_in_child=reseed_and_unlock)
         os.register_at_fork(after_in_child=buffer.clear)
         def generate_tokens():
-            assert worker.is_alive() and not lock.locked()
-            assert executor.submit(threading.current_thread).result() is worker
+            assert not lock.locked()
             return generator.random(), buffer.pop() if buffer else os.urandom(8), tempfile.mktemp()
         tempfile.mktemp()
         rows = [*call_in_each_clone(generate_tokens, clone_count=3), generate_tokens()]

@@ -1,4 +1,4 @@
-/* capset in the main thread of a clone applies to its leader thread. */
+/* capset in the only thread of a clone leaves the process no capability. */
 #include <linux/capability.h>
 #include <sys/syscall.h>
 

@@ -1,5 +1,5 @@
-/* A clone has a new process ID. Its main thread keeps its own ID and its mutexes, and the idle
- * leader thread neither keeps a privilege nor outlives the program's threads. */
+/* The clone of a single thread has a new process ID, unless that thread holds a robust mutex. It
+ * then keeps the ID and all its locks. */
 #include <dirent.h>
 #include <net/if.h>
 
@@ -19,7 +19,7 @@ static void record_signal(int signal_number) {
 
 static void expect_signal_in_main_thread(void) {
   while (signalled_tid == 0) sched_yield();
-  EXPECT(atomic_exchange(&signalled_tid, 0) == parent_pid);
+  EXPECT(atomic_exchange(&signalled_tid, 0) == getpid());
 }
 
 static void* signal_main_thread(void* argument) {
@@ -28,13 +28,16 @@ static void* signal_main_thread(void* argument) {
 }
 
 static void verify_identity(bool is_clone) {
-  EXPECT((getpid() != parent_pid) == is_clone && gettid() == parent_pid);
+  (void)is_clone;
+  EXPECT(getpid() == parent_pid && gettid() == parent_pid);
   EXPECT(pthread_mutex_unlock(&mutexes[0]) == 0 && pthread_mutex_unlock(&mutexes[1]) == 0);
   EXPECT(pthread_rwlock_unlock(&rwlock) == 0 && pthread_rwlock_trywrlock(&rwlock) == 0);
   EXPECT(kill(getpid(), SIGUSR1) == 0);
   expect_signal_in_main_thread();
-  EXPECT(kill(parent_pid, SIGUSR1) == 0);
-  expect_signal_in_main_thread();
+}
+
+static void verify_new_identity(bool is_clone) {
+  EXPECT((getpid() != parent_pid) == is_clone && gettid() == getpid());
   EXPECT(pthread_join(start_thread(signal_main_thread, NULL), NULL) == 0);
   expect_signal_in_main_thread();
 }
@@ -53,7 +56,7 @@ static void verify_user_change(bool is_clone) {
     EXPECT(strstr(status, "Uid:\t54321\t54321\t54321\t54321\n") != NULL);
     ++thread_count;
   }
-  EXPECT(closedir(directory) == 0 && thread_count == 2);
+  EXPECT(closedir(directory) == 0 && thread_count == 1);
 }
 
 static void verify_user_change_in_nested_fork(bool is_clone) {
@@ -66,7 +69,6 @@ static void verify_network_is_absent(bool is_clone) {
   EXPECT(if_nametoindex("eth0") == 0);
 }
 
-/* The leader thread stays in the host's namespace. */
 static void fork_from_network_namespace(bool is_clone) {
   if (!is_clone) return;
   EXPECT(if_nametoindex("eth0") != 0);
@@ -77,7 +79,7 @@ static void fork_from_network_namespace(bool is_clone) {
 static void* outlive_main_thread(void* argument) {
   char text[64];
   EXPECT(pthread_join(main_thread, NULL) == 0);
-  EXPECT(read_text_file("/proc/self/maps", text, sizeof text) > 0);
+  EXPECT(read_text_file("/proc/thread-self/maps", text, sizeof text) > 0);
   return argument;
 }
 
@@ -101,6 +103,7 @@ int main(void) {
   EXPECT(pthread_mutex_lock(&mutexes[0]) == 0 && pthread_mutex_lock(&mutexes[1]) == 0);
   EXPECT(pthread_rwlock_wrlock(&rwlock) == 0);
   fork_and_verify(verify_identity);
+  fork_and_verify(verify_new_identity);
   fork_and_verify(verify_user_change_in_nested_fork);
   fork_and_verify(fork_from_network_namespace);
   fork_and_verify(exit_all_threads);

@@ -1,6 +1,6 @@
-/* random_generators GENERATOR appends one token of a generator that is safe after fork(2) to the
- * file "tokens" from each process: both attempts of the clones of two forks, their nested clones,
- * the fork(2) children of all those, and the parent. */
+/* random_generators GENERATOR THREAD_COUNT appends one token of a generator that is safe after
+ * fork(2) to the file "tokens" from each process: both attempts of the clones of two forks, their
+ * nested clones, the fork(2) children of all those, and the parent. */
 #include <dlfcn.h>
 #include <inttypes.h>
 #include <openssl/rand.h>
@@ -87,7 +87,7 @@ static void* join_main_thread(void* thread) {
 }
 
 int main(int argument_count, char** arguments) {
-  EXPECT(argument_count == 2);
+  EXPECT(argument_count == 3);
   const char* name = arguments[1];
   state = map_memory(kPageSize, MAP_PRIVATE, -1);
   generate_token = advance_counter;
@@ -97,7 +97,7 @@ int main(int argument_count, char** arguments) {
   if (strcmp(name, "openssl") == 0) generate_token = generate_with_openssl;
   if (strcmp(name, "vdso") == 0) generate_token = generate_with_vdso;
   pthread_t main_thread = pthread_self();
-  start_thread(join_main_thread, &main_thread);
+  if (strcmp(arguments[2], "2") == 0) start_thread(join_main_thread, &main_thread);
   append_token();
   fork_with_second_attempts();
   fork_with_second_attempts();

@@ -51,11 +51,6 @@ static void open_private_proc_file(void) {
   EXPECT(open("/proc/self/io", O_RDONLY) >= 0 && setuid(54321) == 0);
 }
 
-static uint64_t seed;
-static void clear_seed(void) { seed = 0; }
-static void draw_seed(void) { EXPECT(getrandom(&seed, sizeof seed, 0) == sizeof seed); }
-static void register_reseeding_handler(void) { pthread_atfork(clear_seed, NULL, draw_seed); }
-
 static void open_deleted_directory(void) {
   EXPECT(mkdir("directory", 0755) == 0 && open("directory", O_RDONLY) >= 0 &&
          rmdir("directory") == 0);
@@ -225,7 +220,6 @@ static const struct {
     {"unread_datagram", queue_datagram},
     {"empty_datagram", queue_empty_datagram},
     {"private_proc_file", open_private_proc_file},
-    {"reseeding_handler", register_reseeding_handler},
     {"deleted_directory", open_deleted_directory},
     {"asynchronous_pipe", open_asynchronous_pipe},
     {"thread_file", open_thread_file},

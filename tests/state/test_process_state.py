@@ -21,7 +21,6 @@ PROGRAMS_WITH_OWN_TEST = {
     "finished_transfer_in_parent",
     "fork_beside_discard",
     "fork_beside_mremap",
-    "fork_handlers",
     "hugetlb_memory",
     "mapped_writers",
     "moved_shared_memory",
@@ -50,7 +49,6 @@ EXPECTED_REFUSALS = {
     "unread_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
     "empty_datagram": r"descriptor 4 \(socket:\[\d+\]\) has unread datagrams",
     "private_proc_file": r"descriptor 3 \(/proc/\d+/io\) is a kind of file that cannot be forked",
-    "reseeding_handler": r"a pthread_atfork handler of \S*refused_state may reseed",
     "deleted_directory": r"descriptor 3 \(.*\) is a deleted directory",
     "asynchronous_pipe": r"descriptor 3 \(pipe:\[\d+\]\) has O_ASYNC",
     "exited_main_thread": r"the main thread has exited",
@@ -64,7 +62,7 @@ EXPECTED_REFUSALS = {
     "external_pager_with_racing_thread": r"is registered with a userfaultfd",
     "many_descriptors": r"the process has \d+ descriptors up to number \d+; the limits are 4096",
     "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
-    "many_threads": r"the process has 4098 threads, and the limit is 4096",
+    "many_threads": r"the process has 4097 threads, and the limit is 4096",
     "seccomp_supervisor": r"thread \d+ has a seccomp filter that can notify a supervisor",
     "landlock": r"the process has Landlock rules",
     "privileged_landlock": r"the process has Landlock rules",
@@ -102,9 +100,13 @@ def test_state_survives_the_fork(shared_pool, tmp_path, name):
     run_program(shared_pool, tmp_path, name)
 
 
-@pytest.mark.parametrize("generator", ["openssl", "getpid", "atfork", "wipeonfork", "vdso"])
-def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator):
-    run_program(shared_pool, tmp_path, "random_generators", generator)
+@pytest.mark.parametrize(
+    "generator, thread_count",
+    [(name, 1) for name in ("openssl", "getpid", "atfork", "wipeonfork", "vdso")]
+    + [(name, 2) for name in ("openssl", "wipeonfork", "vdso")],
+)
+def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator, thread_count):
+    run_program(shared_pool, tmp_path, "random_generators", generator, thread_count)
     tokens = (tmp_path / "tokens").read_text().split()
     # The parent writes 2 tokens, and each of 4 clone IDs 10 with its attempts and descendants.
     assert len(set(tokens)) == len(tokens) == 42
@@ -242,13 +244,6 @@ def test_sparse_table_fits_a_host_that_has_room_for_its_touched_pages(create_poo
 
 def test_advice_on_the_image_has_anonymous_semantics(shared_pool, tmp_path):
     run_program(shared_pool, tmp_path, "image_advice")
-
-
-def test_skipped_fork_handlers_are_logged(shared_pool, tmp_path):
-    single_fork_id, threaded_fork_id = run_program(shared_pool, tmp_path, "fork_handlers").split()
-    assert "skipped" not in read_logs(shared_pool, [single_fork_id])
-    log = read_logs(shared_pool, [threaded_fork_id])
-    assert re.search(r"skipped a pthread_atfork handler of \S*/fork_handlers,", log)
 
 
 def test_paged_shared_memory_stays_shared(shared_pool, tmp_path):

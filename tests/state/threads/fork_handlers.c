@@ -1,5 +1,5 @@
 /* Clones run the handlers of pthread_atfork in the order of fork(2), and the parent runs none.
- * While other threads exist, a clone omits those that prepare a module with threads for a fork. */
+ * While other threads exist, a clone runs none either. */
 #include "state.h"
 
 enum { kCounterHandlerCount = 100 }; /* Above the C library's preallocated capacity. */
@@ -19,7 +19,7 @@ static void count_child_call(void) { ++child_call_count; }
 
 static void verify(bool is_clone) {
   EXPECT(strcmp(calls, is_clone ? expected_calls : "") == 0);
-  EXPECT(child_call_count == (is_clone ? kCounterHandlerCount : 0));
+  EXPECT(child_call_count == (calls[0] != '\0' ? kCounterHandlerCount : 0));
 }
 
 static void* wait_for_signal(void* argument) { return pause() == 0 ? argument : NULL; }
@@ -35,6 +35,6 @@ int main(void) {
   expected_calls = "CxBAabxc";
   fork_and_verify(verify);
   start_thread(wait_for_signal, NULL);
-  expected_calls = "Cxxc";
+  expected_calls = "";
   fork_and_verify(verify);
 }

@@ -1,5 +1,5 @@
-/* A clone whose only thread ends without the C library's cleanup fails, although its leader thread
- * remains. If another thread of the program remains, that one determines the exit status. */
+/* A clone whose only thread ends without the C library's cleanup fails. If another thread of the
+ * program remains, that one determines the exit status. */
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
