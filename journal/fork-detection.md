@@ -1,5 +1,18 @@
 # Letting random generators detect the fork
 
+## Decision: two models
+
+The leader thread and the handler rules below were replaced. They gave a clone a new ID and all threads, which no library
+expects: numexpr started a second pool beside the inherited one, and 8 of 18 clones computed wrong numbers.
+
+| Option | Verdict |
+|---|---|
+| **One thread: a new ID and all handlers. Otherwise: the same ID, no handler, and reseeding** | Chosen. An embedded OpenSSL is found by its generator's personalization string, and refused |
+| Keep the ID in every clone | Generators that use `getpid` would repeat even in programs with one thread |
+| Also run handlers without a prepare step beside threads | Not built. Such a handler can free a thread pool too |
+| A new ID for `map` tasks with one thread | The program expects no fork, and can hold a recursive mutex |
+| Avoid glibc's table by calling `fork(3)` with its system call emulated | Not built. It would have to emulate every system call of the handlers. The table remains for clones with one thread |
+
 ## Problem
 
 `RAND_bytes` returned the same bytes in all clones, although it is safe after `fork(2)`. OpenSSL compares
