@@ -106,7 +106,9 @@ bool SourceFile::MayBeModified() const {
 }
 
 bool SourceFile::IsMemoryObject() const {
-  return status_.st_nlink == 0 || path_.starts_with("/dev/shm/");
+  // Every JVM maps a file with performance counters, which it deletes at its exit.
+  return status_.st_nlink == 0 || path_.starts_with("/dev/shm/") ||
+         path_.starts_with("/tmp/hsperfdata_");
 }
 
 absl::Status SourceFile::CheckUnchanged(AttributeCache cache) const {
