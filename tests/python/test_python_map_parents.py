@@ -619,7 +619,9 @@ def test_jupyter_kernel(run_script):
             def record_text(message):
                 content = message["content"]
                 texts.append(content.get("text") or content.get("data", {}).get("text/plain", ""))
-            reply = client.execute_interactive(code, output_hook=record_text, timeout=60)
+            # By default, the kernel aborts a request that arrives just after an error.
+            reply = client.execute_interactive(
+                code, output_hook=record_text, timeout=60, stop_on_error=False)
             return reply["content"].get("ename") or "".join(texts)
         os.mkfifo("fifo")
         has_clone_exited = threading.Event()

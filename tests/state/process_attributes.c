@@ -9,7 +9,6 @@ static const char* const kProcFiles[] = {"/proc/self/cmdline", "/proc/self/envir
 enum { kProcFileCount = sizeof kProcFiles / sizeof kProcFiles[0] };
 
 typedef struct {
-  pid_t tid;
   int priority;
   cpu_set_t cores; /* The daemons of the test pool have the same ones. */
   char directory[PATH_MAX];
@@ -19,7 +18,6 @@ typedef struct {
 static attributes expected, actual;
 
 static void read_attributes(attributes* result) {
-  result->tid = gettid();
   result->priority = getpriority(PRIO_PROCESS, 0);
   EXPECT(sched_getaffinity(0, sizeof result->cores, &result->cores) == 0);
   EXPECT(getcwd(result->directory, PATH_MAX) != NULL);

@@ -3,7 +3,7 @@
 
 enum { kBufferCount = 64, kStride = 256 * 1024, kOffset = 16, kSize = 2 * kPageSize };
 static char* buffers[kBufferCount];
-static pid_t parent_pid;
+static pid_t initial_ppid; /* A clone is the child of its init process. */
 static pthread_t thread;
 static atomic_bool should_stop;
 
@@ -14,7 +14,7 @@ static void mark_buffers(void) {
 }
 
 static void* use_buffers_in_clone(void* argument) {
-  while (getpid() == parent_pid) {
+  while (getppid() == initial_ppid) {
     if (should_stop) return argument;
     sched_yield();
   }
@@ -47,7 +47,7 @@ int main(void) {
     buffers[index] = map_memory(kStride, index == 1 ? MAP_SHARED : MAP_PRIVATE, -1);
     fill_pattern(buffers[index], kStride, 1);
   }
-  parent_pid = getpid();
+  initial_ppid = getppid();
   thread = start_thread(use_buffers_in_clone, NULL);
   mark_buffers();
   fork_and_verify(verify_marked);

@@ -23,7 +23,20 @@ static bool has_clone_failed(ff_cluster* cluster, int clone_id) {
   return clone.failure_reason[0] != '\0';
 }
 
+static void exit_with_robust_mutex(void) {
+  static pthread_mutex_t mutex;
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  EXPECT(pthread_mutex_init(&mutex, &attributes) == 0 && pthread_mutex_lock(&mutex) == 0);
+  ff_cluster* cluster = NULL;
+  if (fork_clones(1, &cluster) > 0) syscall(SYS_exit, 1);
+  EXPECT(ff_join_clones(cluster, 60000) == 0 && pthread_mutex_unlock(&mutex) == 0);
+  ff_close_cluster(cluster);
+}
+
 int main(void) {
+  exit_with_robust_mutex();
   struct sock_filter filter[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_getpgrp, 0, 1),
       BPF_STMT(BPF_RET, SECCOMP_RET_KILL_THREAD), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
