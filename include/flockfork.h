@@ -93,7 +93,7 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 /* Clones keep the process ID and run no pthread_atfork handler, as they always do if the parent has
  * other threads. So a parent's only thread remains the owner of its recursive and error-checking
  * mutexes and write locks. */
-#define FF_FORK_KEEP_PROCESS_ID 64U
+#define FF_FORK_KEEP_PROCESS_ID 128U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */
 int ff_fork_with_flags(const ff_fork_options* options, uint32_t flags, ff_cluster** cluster);

@@ -19,7 +19,7 @@ FF_FORK_DETACH_DESCRIPTORS = 4
 FF_FORK_ELASTIC = 8
 FF_FORK_CALLING_THREAD = 16
 FF_FORK_CANCELLABLE = 32
-FF_FORK_KEEP_PROCESS_ID = 64
+FF_FORK_KEEP_PROCESS_ID = 128
 _LIBRARY_NAME = "libflockfork.so.0"
 # Python runs signal handlers, and so raises KeyboardInterrupt, only between library calls.
 _SIGNAL_CHECK_INTERVAL_SECONDS = 0.25

@@ -62,7 +62,7 @@ EXPECTED_REFUSALS = {
     "external_pager_with_racing_thread": r"is registered with a userfaultfd",
     "many_descriptors": r"the process has \d+ descriptors up to number \d+; the limits are 4096",
     "many_mappings": r"the process has \d+ mappings, and the limit is 60000",
-    "many_threads": r"the process has 4097 threads, and the limit is 4096",
+    "many_threads": r"the process has 4098 threads, and the limit is 4096",
     "seccomp_supervisor": r"thread \d+ has a seccomp filter that can notify a supervisor",
     "landlock": r"the process has Landlock rules",
     "privileged_landlock": r"the process has Landlock rules",

@@ -192,7 +192,7 @@ void GuestThreads::ResumeThreads() {
 absl::Status GuestThreads::AttachOtherThreads() {
   FF_ASSIGN_OR_RETURN(std::vector<int> tids, ListProcDirectory(guest_.pid, "task"));
   if (tids.size() > kMaxThreadCount) {
-    return MakeRefusal("the process has %d threads, and the limit is %d", tids.size() - 1,
+    return MakeRefusal("the process has %d threads, and the limit is %d", tids.size(),
                        kMaxThreadCount);
   }
   absl::flat_hash_set<pid_t> known_tids = {caller_.GetTid()};
