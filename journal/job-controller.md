@@ -7,7 +7,7 @@ threads in `map_job.cc` and `job_queue.cc`, between signals, files and the displ
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| Form | Returned lists of actions, as in the transport. Each of 19 operations would need an action and an event | Interfaces with callbacks, as in `CoordinatorIo` |
+| Form | Returned lists of actions, as in the transport. Each of 20 operations would need an action and an event | Interfaces with callbacks, as in `CoordinatorIo` |
 | Parts | One class | `JobController` has the phases, the commit and the failure. `QueueController` has the forks and the resubmission. `TaskLedger` maps a queue's numbers to task IDs |
 | Payloads | Events that carry inputs and outputs. One thread would then touch every byte | The controller sees IDs and sizes. The receiving threads ask it whether an output counts |
 | Events | A queue that the main thread drains, which adds two context switches for each output | Each thread runs its event under the driver's mutex |
