@@ -64,8 +64,9 @@ void FileClient::SetHosts(std::vector<proto::HostReference> hosts) {
 std::vector<proto::HostReference> FileClient::ListHosts() const {
   const absl::MutexLock lock(&mutex_);
   std::vector<proto::HostReference> hosts = hosts_;
-  std::ranges::stable_partition(hosts, [&names = silent_host_names_](const auto& host) {
-    return !names.contains(host.name());
+  std::stable_partition(hosts.begin(), hosts.end(), [this](const proto::HostReference& host) {
+    mutex_.AssertHeld();
+    return !silent_host_names_.contains(host.name());
   });
   return hosts;
 }
