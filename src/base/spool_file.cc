@@ -29,9 +29,11 @@ absl::StatusOr<UniqueFd> CreateUnlinkedFile() {
   return MakeErrnoError("cannot create a file in TMPDIR, /var/tmp or /tmp");
 }
 
-bool IsOnTmpfs(int fd) {
+// The upper layer of a clone's overlay can be in memory too.
+bool MayBeInMemory(int fd) {
   struct statfs file_system {};
-  return fstatfs(fd, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+  return fstatfs(fd, &file_system) == 0 &&
+         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == OVERLAYFS_SUPER_MAGIC);
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ void SetDiskFileSource(std::function<int()> open_file) {
 
 absl::StatusOr<UniqueFd> CreateSpoolFile() {
   absl::StatusOr<UniqueFd> file = CreateUnlinkedFile();
-  if (open_disk_file != nullptr && (!file.ok() || IsOnTmpfs(file->Get()))) {
+  if (open_disk_file != nullptr && (!file.ok() || MayBeInMemory(file->Get()))) {
     if (const int fd = (*open_disk_file)(); fd >= 0) return UniqueFd(fd);
   }
   return file;

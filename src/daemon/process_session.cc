@@ -12,6 +12,9 @@
 #include "cluster/guest_error.h"
 #include "cluster/resources/call_cpu_charge.h"
 #include "process/file_credentials.h"
+#include "proto/map_task.pb.h"
+#include "protocol/framing.h"
+#include "protocol/task_files.h"
 
 namespace flockfork {
 namespace {
@@ -26,7 +29,7 @@ absl::StatusOr<std::shared_ptr<TaskProcess>> StartProcess(const GuestCall& call,
                                                           CloneAttempt& attempt) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
   FF_ASSIGN_OR_RETURN(const UniqueFd channel, CopyGuestFd(call.guest, call.request.capacity));
-  return attempt.StartTaskProcess(output.Get(), channel.Get());
+  return attempt.StartTaskProcess(output.Get(), channel.Get(), call.request.member_id);
 }
 
 // O_EXCL keeps the file from ever getting a name.
@@ -37,12 +40,16 @@ absl::StatusOr<UniqueFd> CreateScratchFile(const proto::Credentials& credentials
   return file;
 }
 
-// The socket of a delegate follows the reply with one byte.
-absl::Status SendGuardReply(const GuestCall& call, FileOutputGuard& guard) {
-  const auto mode = static_cast<file_delegation::Mode>(call.request.capacity);
-  if (mode == file_delegation::Mode::kNone) return call.connection.SendReply();
-  FF_ASSIGN_OR_RETURN(const UniqueFd socket, guard.EnableDelegation(mode));
-  return SendReplyAndDescriptor(call.connection, socket.Get());
+void SendFileChanges(int socket_fd, const FileChanges* changes) {
+  proto::FileChange last_change;
+  if (changes != nullptr) {
+    const absl::Status status =
+        changes->VisitChanges([socket_fd](const proto::FileChange& change, int fd) {
+          return SendFrame(socket_fd, change, fd);
+        });
+    last_change.set_error(std::string(status.message()));
+  }
+  SendFrame(socket_fd, last_change).IgnoreError();  // Fails only if the worker has ended the task.
 }
 
 }  // namespace
@@ -66,6 +73,9 @@ absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
         .cpu_us = process->GetProcess().GetPeakUsage().cpu_us,
         .clone_peak_memory_bytes = attempt.MeasureUsage().peak_memory_bytes()};
     call.connection.SendReply(0, std::as_bytes(std::span(&usage, 1))).IgnoreError();
+    if ((process->GetFileFlags() & task_files::kReportChanges) != 0) {
+      SendFileChanges(call.connection.GetFd(), process->GetFileChanges().get());
+    }
   });
   // The end of the attempt closes the connection too.
   pollfd closure{.fd = call.connection.GetFd(), .events = POLLRDHUP};
@@ -87,20 +97,29 @@ absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* a
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
                             TaskProcess* task_process) {
   FF_ASSIGN_OR_RETURN(const std::string rules, call.connection.ReceiveMessage());
-  FF_ASSIGN_OR_RETURN(FileOutputPolicy policy, FileOutputPolicy::Parse(rules));
-  policy.ShareTemporaryNames(attempt.GetTemporaryNames());
-  FF_ASSIGN_OR_RETURN(
-      FileOutputGuard guard,
-      FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
-                              std::move(policy), attempt.GetDescriptor().working_directory()));
+  FF_ASSIGN_OR_RETURN(FileOutputPolicy parsed_policy, FileOutputPolicy::Parse(rules));
+  const auto policy = std::make_shared<FileOutputPolicy>(std::move(parsed_policy));
+  const uint32_t flags = task_process != nullptr ? task_process->GetFileFlags() : 0;
+  const bool collects_files = (flags & task_files::kPrivateWrites) != 0;
+  policy->ShareTemporaryNames(attempt.GetTemporaryNames());
+  FF_ASSIGN_OR_RETURN(FileOutputGuard guard,
+                      FileOutputGuard::Create(call.guest.pid, static_cast<int>(call.request.offset),
+                                              policy, attempt.GetDescriptor().working_directory()));
   FF_RETURN_IF_ERROR(call.guest.CheckIsRunning());
+  if (task_process != nullptr && (flags & task_files::kReportChanges) != 0) {
+    const auto changes = std::make_shared<FileChanges>(
+        task_process->GetProcess().GetView(), attempt.GetDescriptor().threads(0).credentials(),
+        policy, collects_files);
+    guard.RecordChanges(changes);
+    task_process->SetFileChanges(changes);
+  }
   if (task_process != nullptr) task_process->AddFileGuard();
   const absl::Cleanup remove_guard = [task_process, &guard] {
     if (task_process == nullptr) return;
     task_process->RemoveFileGuard(
         std::bind_front(&TemporaryEntries::RemoveEntries, guard.GetTemporaryEntries()));
   };
-  FF_RETURN_IF_ERROR(SendGuardReply(call, guard));
+  FF_RETURN_IF_ERROR(call.connection.SendReply());
 
   CallCpuCharge cpu_charge(attempt.GetCgroup());
   absl::Status status = guard.ServeNotifications([&] { cpu_charge.ThrottleThread(); });

@@ -16,7 +16,7 @@
 #include "guest/daemon_connection.h"
 #include "guest/last_error.h"
 #include "guest/malloc_ptr.h"
-#include "protocol/file_delegation.h"
+#include "protocol/task_files.h"
 
 namespace flockfork::guest {
 namespace {
@@ -64,33 +64,19 @@ constexpr sock_filter kFilter[] = {
     kAllow,
 };
 
-// Precedes kFilter if there is a delegate, whose files these calls must find too.
-constexpr sock_filter kDelegationFilter[] = {
+// Precedes kFilter if the daemon defers deletions.
+constexpr sock_filter kRemovalFilter[] = {
     LoadWord(offsetof(seccomp_data, nr)),
-    SkipUnless(BPF_JEQ, SYS_access, 4),
-        LoadWord(offsetof(seccomp_data, args[1])), SkipUnless(BPF_JEQ, file_delegation::kProbeMode),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO), kNotify,
-    SkipUnless(BPF_JEQ, SYS_open), kNotify,
-    SkipUnless(BPF_JEQ, SYS_openat), kNotify,
     SkipUnless(BPF_JEQ, SYS_unlink), kNotify,
     SkipUnless(BPF_JEQ, SYS_unlinkat), kNotify,
     SkipUnless(BPF_JEQ, SYS_rmdir), kNotify,
-    SkipUnless(BPF_JEQ, SYS_readlink), kNotify,
-    SkipUnless(BPF_JEQ, SYS_chmod), kNotify,
-    SkipUnless(BPF_JEQ, SYS_fchmodat), kNotify,
-    SkipUnless(BPF_JEQ, SYS_listxattr), kNotify,
-    SkipUnless(BPF_JEQ, SYS_faccessat), kNotify,
-    SkipUnless(BPF_JEQ, SYS_faccessat2), kNotify,
-    SkipUnless(BPF_JEQ, SYS_utimensat), kNotify,
-    SkipUnless(BPF_JEQ, SYS_getdents), kNotify,
-    SkipUnless(BPF_JEQ, SYS_getdents64), kNotify,
 };
 // clang-format on
 
 // Returns the filter's listener, or -1 and sets errno.
-int InstallFilter(bool has_delegate) {
-  sock_filter filter[std::size(kDelegationFilter) + std::size(kFilter)];
-  sock_filter* end = has_delegate ? std::ranges::copy(kDelegationFilter, filter).out : filter;
+int InstallFilter(bool defers_removals) {
+  sock_filter filter[std::size(kRemovalFilter) + std::size(kFilter)];
+  sock_filter* end = defers_removals ? std::ranges::copy(kRemovalFilter, filter).out : filter;
   end = std::ranges::copy(kFilter, end).out;
   const sock_fprog program{static_cast<uint16_t>(end - filter), filter};
   constexpr unsigned kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
@@ -117,9 +103,8 @@ struct EncodedRules {
   char bytes[guest_protocol::kMaxFileRuleBytes];
 };
 
-// Returns the delegate's socket, or 0 without one.
 int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules* rules,
-                   file_delegation::Mode mode) {
+                   bool defers_removals) {
   if (const int error = CheckHandle(caller, cluster, Role::kClone); error != 0) return error;
   if (rules == nullptr) return SetLastError(-EINVAL, "%s: rules is NULL", caller);
   const MallocPtr<EncodedRules> encoded = AllocateZeroed<EncodedRules>();
@@ -131,7 +116,7 @@ int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules*
     return SetLastError(-E2BIG, "%s: the rules exceed %zu bytes", caller, sizeof encoded->bytes);
   }
 
-  const UniqueFd listener(InstallFilter(mode == file_delegation::Mode::kAllOperations));
+  const UniqueFd listener(InstallFilter(defers_removals));
   if (!listener.IsValid()) {
     return SetLastError(-errno, "%s: cannot install a seccomp filter: %s", caller,
                         DescribeError(-errno));
@@ -139,27 +124,21 @@ int StartFileGuard(const char* caller, ff_cluster* cluster, const ff_file_rules*
   guest_protocol::Request request =
       MakeRequest(cluster->grant, guest_protocol::Operation::kForbidFileOutput);
   request.offset = listener.Get();
-  request.capacity = static_cast<uint64_t>(mode);
   request.payload_bytes = encoded->size_bytes;
   DaemonConnection connection(cluster->grant.socket_path);
   int error = connection.Open(request);
   if (error == 0) error = connection.Send(encoded->bytes, encoded->size_bytes);
-  if (error == 0) error = connection.ReceiveReply(Deadline());
-  if (error != 0 || mode == file_delegation::Mode::kNone) return error;
-  return connection.ReceiveDescriptor(caller);
+  return error != 0 ? error : connection.ReceiveReply(Deadline());
 }
 
 }  // namespace
 
 extern "C" int ff_forbid_file_output(ff_cluster* cluster, const ff_file_rules* rules) {
-  return StartFileGuard(__func__, cluster, rules, file_delegation::Mode::kNone);
+  return StartFileGuard(__func__, cluster, rules, /*defers_removals=*/false);
 }
 
-extern "C" int ff_delegate_file_output(ff_cluster* cluster, const ff_file_rules* rules,
-                                       bool delegates_output) {
-  using file_delegation::Mode;
-  return StartFileGuard(__func__, cluster, rules,
-                        delegates_output ? Mode::kAllOperations : Mode::kLogFilesOnly);
+extern "C" int ff_guard_task_files(ff_cluster* cluster, const ff_file_rules* rules) {
+  return StartFileGuard(__func__, cluster, rules, /*defers_removals=*/true);
 }
 
 }  // namespace flockfork::guest

@@ -1,4 +1,6 @@
 // Task processes and scratch files of a clone.
+#include "guest/process_calls.h"
+
 #include <cerrno>
 
 #include "guest/cluster_handle.h"
@@ -7,16 +9,22 @@
 
 namespace flockfork::guest {
 
-extern "C" int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_fd) {
-  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+int StartTaskProcess(ff_cluster* cluster, int stdout_fd, int channel_fd, uint32_t flags) {
+  if (const int error = CheckHandle("ff_start_process", cluster, Role::kClone); error != 0)
+    return error;
   guest_protocol::Request request =
       MakeRequest(cluster->grant, guest_protocol::Operation::kStartProcess);
+  request.member_id = flags;
   request.offset = stdout_fd;
   request.capacity = channel_fd;
   DaemonConnection connection(cluster->grant.socket_path);
   int error = connection.Open(request);
   if (error == 0) error = connection.ReceiveReply(Deadline());
   return error != 0 ? error : connection.ReleaseFd();
+}
+
+extern "C" int ff_start_process(ff_cluster* cluster, int stdout_fd, int channel_fd) {
+  return StartTaskProcess(cluster, stdout_fd, channel_fd, /*flags=*/0);
 }
 
 extern "C" int ff_wait_process(int process_fd, ff_process_usage* usage, int timeout_ms) {

@@ -1,4 +1,4 @@
-flockfork_list_sources(command_sources test_sources EXCLUDE shim tracer)
+flockfork_list_sources(command_sources test_sources EXCLUDE shim)
 flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls ff_jobs)
 
 file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
@@ -19,8 +19,12 @@ endforeach()
 target_link_libraries(flockfork_map PRIVATE ff_shim_protocol ff_system flockfork)
 target_link_options(flockfork_map PRIVATE -static-libstdc++ -static-libgcc
   LINKER:--exclude-libs=ALL,--gc-sections,--wrap=stderr,--wrap=syscall)
-set(private_directory ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork)
-install(DIRECTORY ${private_directory} DESTINATION lib FILES_MATCHING PATTERN "*.so*")
+# The shim loads this copy in a container whose image has none.
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libgcc_s.so.1
+  OUTPUT_VARIABLE unwinder_path OUTPUT_STRIP_TRAILING_WHITESPACE)
+set(unwinder_copy ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/flockfork/libgcc_s.so.1)
+configure_file(${unwinder_path} ${unwinder_copy} COPYONLY)
+install(FILES ${unwinder_copy} DESTINATION lib/flockfork)
 foreach(package libabsl-dev libstdc++6)
   install(FILES /usr/share/doc/${package}/copyright
     DESTINATION lib/flockfork RENAME ${package}.copyright OPTIONAL)
@@ -29,20 +33,6 @@ endforeach()
 target_link_options(flockfork_map PRIVATE LINKER:-z,now
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/shim/exports.map LINKER:--no-undefined)
 flockfork_install_target(flockfork_map)
-
-# The shim executes it, also in a container whose image has only glibc, so it comes with copies of its
-# other libraries. Unlike DT_RUNPATH, DT_RPATH also applies to their dependencies.
-add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc executable_file.cc
-  shim/descriptors.cc shim/loaded_file_log.cc shim/private_heap.cc)
-target_link_libraries(flockfork-trace PRIVATE ff_shim_protocol ff_system)
-target_link_options(flockfork-trace PRIVATE LINKER:--disable-new-dtags LINKER:--as-needed)
-set_target_properties(flockfork-trace PROPERTIES
-  RUNTIME_OUTPUT_DIRECTORY ${private_directory} BUILD_RPATH "$ORIGIN" INSTALL_RPATH "$ORIGIN")
-add_custom_command(TARGET flockfork-trace POST_BUILD
-  COMMAND ${CMAKE_COMMAND} -DMODULE=$<TARGET_FILE:flockfork-trace> -DDESTINATION=${private_directory}
-          -P ${PROJECT_SOURCE_DIR}/cmake/copy_libraries.cmake)
-install(TARGETS flockfork-trace RUNTIME DESTINATION lib/flockfork)
-add_dependencies(flockfork_map flockfork-trace)
 
 find_package(ZLIB REQUIRED)
 flockfork_add_test(map SOURCES ${test_sources} LIBRARIES ff_map ZLIB::ZLIB)

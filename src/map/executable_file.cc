@@ -68,6 +68,4 @@ bool BypassesShim(const std::string& path) {
   return linkage.is_static || linkage.is_go;
 }
 
-bool IsGoProgram(const std::string& path) { return ReadLinkage(path).is_go; }
-
 }  // namespace flockfork

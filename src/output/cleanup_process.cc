@@ -9,7 +9,7 @@
 
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
-#include "protocol/map/file_checksum.h"
+#include "output/file_identity.h"
 
 namespace flockfork {
 namespace {

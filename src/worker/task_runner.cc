@@ -16,14 +16,15 @@
 #include "genomics/alignments/tagged_reads.h"
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
+#include "guest/process_calls.h"
 #include "protocol/map/channel_protocol.h"
+#include "protocol/task_files.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
+#include "worker/file_collection.h"
 #include "worker/input_pipe.h"
 #include "worker/sort/range_task.h"
 #include "worker/sort/run_exchange.h"
-#include "worker/task_file_log.h"
-#include "worker/task_file_system.h"
 
 namespace flockfork {
 namespace {
@@ -41,6 +42,13 @@ std::string AbbreviateLog(std::string log, size_t tail_bytes) {
   return log;
 }
 
+absl::Status CheckOutputSize(size_t encoded_bytes) {
+  if (encoded_bytes <= task_protocol::kMaxPayloadBytes) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the compressed output of one task exceeds the limit of %d MiB",
+                      task_protocol::kMaxPayloadBytes >> 20));
+}
+
 FileMode GetFileMode(const proto::TaskInput& input) {
   if (input.file_mode() == proto::TaskInput::COLLECT) return FileMode::kCollect;
   return input.file_mode() == proto::TaskInput::MERGE ? FileMode::kMerge : FileMode::kForbid;
@@ -56,10 +64,10 @@ class TaskExecution {
       : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
 
   absl::Status CompleteTask(std::vector<std::string> texts, const proto::TaskInput& input) {
-    const FileMode file_mode = GetFileMode(input);
+    file_mode_ = GetFileMode(input);
     texts_ = std::move(texts);
     encoder_.StartOutput();
-    FF_RETURN_IF_ERROR(StartProcess(file_mode));
+    FF_RETURN_IF_ERROR(StartProcess(file_mode_));
     if (input.has_encoding()) {
       FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
     } else {
@@ -74,28 +82,14 @@ class TaskExecution {
     }
     FF_RETURN_IF_ERROR(CheckForbiddenOutputs());
     if (!crash_reason_.empty()) return MakeCrashError();
-    FF_ASSIGN_OR_RETURN(std::vector<OpenedFile> opened_files,
-                        EvaluateTaskFileLog(file_log_.Get(), start_time_ns_, removals_));
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
-    size_t remaining_bytes = task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes();
-    FF_ASSIGN_OR_RETURN(std::vector<TaskFile> files, file_system_.ReadFiles(remaining_bytes));
-    std::vector<TaskFile> temporary_files;
-    if (file_mode == FileMode::kCollect) {
-      FF_ASSIGN_OR_RETURN(temporary_files, file_system_.ReadTemporaryFiles(remaining_bytes));
-    }
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
-    std::ranges::move(read_files, std::back_inserter(files));
-    const std::string_view output =
-        encoder_.FinishOutput({.removals = removals_,
-                               .files = std::move(files),
-                               .log_tail = log_tail_,
-                               .usage = usage_,
-                               .opened_files = std::move(opened_files),
-                               .has_no_match = has_no_match_,
-                               .log_file_paths = file_system_.GetLogFilePaths(),
-                               .temporary_files = std::move(temporary_files),
-                               .has_second_pass = CountPasses(0) > 1});
+    std::ranges::move(read_files, std::back_inserter(output_.files));
+    output_.log_tail = log_tail_;
+    output_.has_second_pass = CountPasses(0) > 1;
+    const std::string_view output = encoder_.FinishOutput(std::move(output_));
+    FF_RETURN_IF_ERROR(CheckOutputSize(output.size()));
     const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
     return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
   }
@@ -105,7 +99,10 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
     SendAll(channel.local.Get(), &file_mode, sizeof file_mode);
-    const int process_fd = ff_start_process(cluster_, pipe.write_end.Get(), channel.remote.Get());
+    const uint32_t flags = task_files::kReportChanges |
+                           (file_mode == FileMode::kForbid ? 0 : task_files::kPrivateWrites);
+    const int process_fd =
+        guest::StartTaskProcess(cluster_, pipe.write_end.Get(), channel.remote.Get(), flags);
     if (process_fd < 0) return absl::UnavailableError(ff_get_last_error());
     process_.Reset(process_fd);
     stdout_ = std::move(pipe.read_end);
@@ -130,8 +127,7 @@ class TaskExecution {
     std::vector<pollfd> entries{{channel_.Get(), POLLIN},
                                 {stdout_.Get(), POLLIN},
                                 {stderr_.Get(), POLLIN},
-                                {process_.Get(), POLLIN},
-                                {file_system_.GetSocketFd(), POLLIN}};
+                                {process_.Get(), POLLIN}};
     size_t entry_index = entries.size();
     for (const auto& [input_index, pipe] : pipes_) entries.push_back({pipe.GetWriteFd(), POLLOUT});
     if (TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), kInspectionInterval.count())) < 0) {
@@ -143,7 +139,6 @@ class TaskExecution {
     if (entries[0].revents != 0) FF_RETURN_IF_ERROR(ServeRequest());
     if (entries[1].revents != 0) FF_RETURN_IF_ERROR(ReadOutput());
     if (entries[2].revents != 0) CopyLogText();
-    if (entries[4].revents != 0) FF_RETURN_IF_ERROR(file_system_.ServeRequest());
     return entries[3].revents != 0 ? CollectExitStatus() : absl::OkStatus();
   }
 
@@ -165,19 +160,14 @@ class TaskExecution {
       case Operation::kAttachErrorPipe:
         stderr_ = std::move(attached_fd);
         break;
-      case Operation::kAttachFileSocket:
-        return file_system_.AttachSocket(std::move(attached_fd));
-      case Operation::kAttachFileLog:
-        file_log_ = std::move(attached_fd);
-        break;
       case Operation::kAttachForbiddenOutput:
         forbidden_outputs_.emplace_back(std::move(attached_fd), std::move(text));
         break;
       case Operation::kReportNoMatch:
-        has_no_match_ = true;
+        output_.has_no_match = true;
         break;
       case Operation::kDeferRemoval:
-        removals_.push_back({request.value, std::move(text)});
+        output_.removals.push_back({request.value, std::move(text)});
         break;
       case Operation::kReportFailure:
         return absl::FailedPreconditionError(text);
@@ -205,18 +195,20 @@ class TaskExecution {
       return encoder_process_.IsInputOpen() ? encoder_process_.WaitForExit() : absl::OkStatus();
     }
     encoder_.AppendText(std::string_view(buffer_.data(), byte_count));
-    if (encoder_.GetEncodedBytes() <= task_protocol::kMaxPayloadBytes) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        absl::StrFormat("the compressed output of one task exceeds the limit of %d MiB",
-                        task_protocol::kMaxPayloadBytes >> 20));
+    return CheckOutputSize(encoder_.GetEncodedBytes());
   }
 
   absl::Status CollectExitStatus() {
-    const int error = ff_wait_process(process_.Get(), &usage_, /*timeout_ms=*/-1);
-    process_.Reset();
+    const UniqueFd process = std::move(process_);
+    const int error = ff_wait_process(process.Get(), &output_.usage, /*timeout_ms=*/-1);
     if (error == -EPERM) return absl::FailedPreconditionError(ff_get_last_error());
-    if (error != 0) crash_reason_ = ff_get_last_error();
-    return absl::OkStatus();
+    if (error != 0) {
+      crash_reason_ = ff_get_last_error();
+      return absl::OkStatus();
+    }
+    return ReceiveFileChanges(process.Get(), file_mode_ == FileMode::kCollect,
+                              task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes(),
+                              output_);
   }
 
   void CopyLogText() {
@@ -276,17 +268,13 @@ class TaskExecution {
   const std::function<void(uint64_t)>& record_memory_;
   std::vector<std::string> texts_;
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
-  std::vector<Removal> removals_;
+  FileMode file_mode_{};
+  TaskOutput output_;                                                // Without its text.
   std::vector<std::pair<UniqueFd, std::string>> forbidden_outputs_;  // Each with its error.
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
   EncoderProcess encoder_process_;
-  TaskFileSystem file_system_;
   std::string log_tail_;
   std::string crash_reason_;
-  ff_process_usage usage_{};
-  const int64_t start_time_ns_ = ReadFileClockNanoseconds();
-  bool has_no_match_ = false;
-  UniqueFd file_log_;
   UniqueFd stdout_;
   UniqueFd stderr_;
   UniqueFd channel_;

@@ -15,7 +15,6 @@
 #include "system/cpu_share.h"
 #include "system/procfs.h"
 #include "worker/slot_policy.h"
-#include "worker/task_file_log.h"
 #include "worker/task_runner.h"
 
 namespace flockfork {
@@ -120,9 +119,6 @@ class Worker {
 
 }  // namespace
 
-void RunWorker(ff_cluster* cluster) {
-  GetWorkerStartNanoseconds();
-  Worker(cluster).MonitorLoad();
-}
+void RunWorker(ff_cluster* cluster) { Worker(cluster).MonitorLoad(); }
 
 }  // namespace flockfork

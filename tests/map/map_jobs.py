@@ -1,11 +1,13 @@
 """Reference data, commands and oracles for the tests of `flockfork map`."""
 
+import atexit
 import dataclasses
 import gzip
 import json
 import random
 import shutil
 import subprocess
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -95,7 +97,8 @@ class MapJob:
     def __post_init__(self) -> None:
         self.directory.mkdir(exist_ok=True)
         self.output_path = self.directory / "output"
-        self.gate_directory = self.directory / "gate"
+        # Tasks have no overlay there, which would hide their entries and its removal.
+        self.gate_directory = Path(f"/run/flockfork-gate-{uuid.uuid4()}")
         # The names are the same for the gzip files here and the plain ones of standalone runs, so
         # that the command lines in their SAM headers are equal.
         self.input_names = [f"reads{index + 1}" for index in range(len(self.mates))]
@@ -130,6 +133,7 @@ class MapJob:
     ) -> subprocess.Popen[str]:
         """Starts a job whose tasks' processes wait at their exit until open_gate is called."""
         self.gate_directory.mkdir()
+        atexit.register(shutil.rmtree, self.gate_directory, ignore_errors=True)
         environment = pool.environment | {
             "LD_PRELOAD": str(get_guest_path("libexit_gate.so")),
             "EXIT_GATE_DIRECTORY": str(self.gate_directory),
@@ -146,7 +150,7 @@ class MapJob:
         wait_until(have_all_clones_arrived, timeout_seconds=120)
 
     def open_gate(self) -> None:
-        shutil.rmtree(self.gate_directory.rename(self.directory / "open_gate"))
+        shutil.rmtree(self.gate_directory.rename(f"{self.gate_directory}-open"))
 
     def read_report(self) -> Any:
         return json.loads((self.directory / "report.json").read_text())

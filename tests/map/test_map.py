@@ -107,47 +107,15 @@ def test_task_knows_the_working_directory_and_links_that_its_host_lacks(shared_p
 
 
 @pytest.mark.parametrize(
-    "call",
-    [
-        "glob.glob('*')",
-        "glob.glob('../*')",
-        "os.system('find .')",
-        "os.system('du ..')",
-        "os.system('find ../..')",
-        "os.system('find ../sample')",
-        "os.system('cd $PWD && ls')",
-        "os.system('find $(/bin/pwd -P)')",
-        "os.system('find $(/bin/pwd -P)/')",
-        "os.system('tar -c . >/dev/null')",
-        "os.system('start=$(/bin/pwd -P); cd /; find $start')",
-        "os.system('start=$(/bin/pwd -P); cd /; ls $start')",
-        "os.system('cd /; cd - && ls')",
-        "os.system('find /$PWD')",
-        "os.system('grep -rs x $(/bin/pwd -P)')",
-    ],
+    "script",
+    ["echo */*", "cd filters && ls", "find ../..", "cd /; cd - && find", "grep -rl x $PWD/filters"],
 )
-def test_listing_of_a_missing_working_directory_fails_the_job(shared_pool, tmp_path, capfd, call):
-    job = create_job_in_private_directory(tmp_path, call)
-    job.command[2] = '"$0" -c "$1" {1} {2}'
-    with pytest.raises(subprocess.CalledProcessError):
-        run_map_on_private_file_system(shared_pool, job)
-    directory = tmp_path if "pwd" in call else "/" if "/$PWD" in call else "."
-    assert f"looks for files in the directory {directory}" in capfd.readouterr().err
-
-
-@pytest.mark.parametrize(
-    "search_path", ["private", "private/project", "private/project/sample/.."]
-)
-def test_search_above_a_missing_working_directory_fails_the_job(
-    shared_pool, tmp_path, capfd, search_path
-):
-    """A clone has a placeholder for the mount `private`, and nothing below it."""
-    statement = f"os.system('grep -rs x {tmp_path / search_path}')"
-    job = create_job_in_private_directory(tmp_path, statement, "project/sample")
-    (job.directory.parent / "regions.bed").touch()
-    with pytest.raises(subprocess.CalledProcessError):
-        run_map_on_private_file_system(shared_pool, job)
-    assert f"looks for files in the directory {tmp_path / search_path}" in capfd.readouterr().err
+def test_task_lists_a_working_directory_that_its_host_lacks(shared_pool, tmp_path, script):
+    job = create_job_in_private_directory(tmp_path, f"print(os.popen('{script}').read())")
+    (job.directory / "filters").mkdir()
+    (job.directory / "filters" / "regions.bed").write_text("x")
+    run_map_on_private_file_system(shared_pool, job)
+    assert "regions.bed" in job.output_path.read_text()
 
 
 def test_find_can_search_elsewhere_from_a_missing_working_directory(shared_pool, tmp_path):
@@ -192,23 +160,6 @@ def test_task_can_delete_its_temporary_working_directory(shared_pool, tmp_path):
     job = create_job_in_private_directory(tmp_path, statement)
     run_map_on_private_file_system(shared_pool, job)
     assert job.read_output_lines() == ["@read0/1", "@read0/2"]
-
-
-def test_chdir_to_a_directory_of_the_parent_only_fails_the_job(shared_pool, tmp_path, capfd):
-    job = create_job_in_private_directory(tmp_path, "os.system('cd filters && ls')")
-    (job.directory / "filters").mkdir()
-    (job.directory / "filters" / "regions.bed").touch()
-    time.sleep(0.05)  # File times advance once per tick, and the directory must precede the job.
-    with pytest.raises(subprocess.CalledProcessError):
-        run_map_on_private_file_system(shared_pool, job)
-    assert "filters after the fork point, and that directory is missing" in capfd.readouterr().err
-
-
-def test_python_gets_an_error_for_a_missing_working_directory(shared_pool, tmp_path, capfd):
-    job = create_job_in_private_directory(tmp_path, "os.getcwd()")
-    with pytest.raises(subprocess.CalledProcessError):
-        run_map_on_private_file_system(shared_pool, job)
-    assert "FileNotFoundError" in capfd.readouterr().err
 
 
 def test_files_of_tasks_need_no_working_directory(shared_pool, tmp_path, index_directory):

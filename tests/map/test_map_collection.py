@@ -16,6 +16,13 @@ CTYPES_SETUP = "import ctypes; libc = ctypes.CDLL(None); buffer = ctypes.create_
 JOB_FILE_NAMES = {"collected", "output", "reads1", "report.json"}
 
 
+@pytest.fixture
+def host_directory():
+    """A directory that all tasks share with the test, since they have no overlay on /run."""
+    with tempfile.TemporaryDirectory(prefix="flockfork-test-", dir="/run") as name:
+        yield Path(name)
+
+
 def create_job(directory, statement, setup=""):
     """Returns a job that runs Python's `setup` before the fork, and `statement` in each task."""
     script = (
@@ -180,10 +187,11 @@ os.makedirs('a', exist_ok=True); open('a/result', 'a').write(names)"""
     assert_files_equal_standalone_runs(job, ["result"])
 
 
-def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path):
+def test_files_of_crashed_runs_are_discarded(shared_pool, tmp_path, host_directory):
     # A FIFO is no output, so it reaches the directory that the pool's hosts share.
-    statement = """open('result', 'a').write(names)
-if os.path.exists('collected') and not os.path.lexists(marker := names.split('/')[0]):
+    statement = f"""open('result', 'a').write(names)
+marker = '{host_directory}/' + names.split('/')[0]
+if os.path.exists('collected') and not os.path.lexists(marker):
     open('crashed', 'w').close(); os.mkfifo(marker); os._exit(3)"""
     job = create_job(tmp_path, statement)
     job.run_map(shared_pool, OPTION, "--allow-split-dependence")
@@ -199,11 +207,6 @@ if os.path.exists('collected') and not os.path.lexists(marker := names.split('/'
         ([OPTION], "os.symlink('reads1', 'result')", "creates the symbolic link"),
         ([OPTION], "os.mkdir('a'); open('a/result', 'w'); open('result', 'w')", "same base name"),
         ([OPTION], "open('result', 'w'); assert '@read1199/1' not in names", "AssertionError"),
-        (
-            [OPTION],
-            f"{CTYPES_SETUP}; open('result', 'w'); libc.getdents64(os.open('.', 0), buffer, 999)",
-            "would miss the files",
-        ),
     ],
 )
 def test_failed_job_leaves_no_files(shared_pool, tmp_path, options, statement, expected_text):
@@ -248,19 +251,22 @@ def test_job_of_unprivileged_user(create_pool):
         assert_files_equal_standalone_runs(job, ["result"])
 
 
-def test_files_are_complete_after_host_is_killed(create_pool, tmp_path):
+def test_files_are_complete_after_host_is_killed(create_pool, tmp_path, host_directory):
     pool = create_pool(CLONE_COUNT + 1)
     statement = """open('result', 'w').write(names)
-os.mkfifo(f'markers/{uuid.uuid4()}')
-while os.path.exists('gate'):
+os.mkfifo(f'host/markers/{uuid.uuid4()}')
+while os.path.exists('host/gate'):
     time.sleep(0.02)"""
-    job = create_job(tmp_path, statement, setup="import time, uuid; os.mkdir('markers')")
-    (tmp_path / "gate").touch()
+    job = create_job(tmp_path, statement, setup="import time, uuid; os.makedirs('host/markers')")
+    (tmp_path / "host").symlink_to(host_directory)
+    (host_directory / "gate").touch()
     arguments = job.format_arguments(OPTION, "--allow-split-dependence")
     process = pool.start_command(*arguments, cwd=tmp_path)
-    wait_until(lambda: len(list(tmp_path.glob("markers/*"))) >= CLONE_COUNT, timeout_seconds=120)
+    wait_until(
+        lambda: len(list(host_directory.glob("markers/*"))) >= CLONE_COUNT, timeout_seconds=120
+    )
     pool.inject_fault("host2", "kill")
-    (tmp_path / "gate").unlink()
+    (host_directory / "gate").unlink()
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 0, stderr
     assert_files_equal_standalone_runs(job, ["result"])
@@ -314,20 +320,6 @@ def test_star_two_passes_as_two_jobs(shared_pool, tmp_path, index_directory):
         for output in (job.read_output_lines(), job.run_standalone())
     )
     assert lines == expected_lines
-
-
-def test_links_of_the_parent_need_not_exist_for_tasks(shared_pool, tmp_path):
-    setup = "os.mkdir('storage'); os.symlink('storage', 'link'); file = open('link/part', 'w')"
-    job = create_job(tmp_path, "file.close(); os.rename('link/part', 'result')", setup)
-    parent = shared_pool.start_command("serve", tmp_path.name, "--", *job.command, cwd=tmp_path)
-    try:
-        assert parent.stdout.readline() == "ready\n"
-        (tmp_path / "link").unlink()
-        MapJob(tmp_path, [], READS).run_map(shared_pool, OPTION, f"--parent={tmp_path.name}")
-    finally:
-        parent.terminate()
-        parent.communicate()
-    assert read_files(tmp_path / "collected") == {"result": b""}
 
 
 def test_input_is_recognized_by_a_canonical_path_that_does_not_exist(shared_pool, tmp_path):

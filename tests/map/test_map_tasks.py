@@ -1,12 +1,10 @@
 """`flockfork map` gives one output for each task, whatever happens to its runs."""
 
 import random
-import shutil
 import subprocess
 import sys
 
 import pytest
-from local_pool import wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -119,106 +117,6 @@ assert read_size_mib() < initial_mib + 200"""
     create_job(tmp_path, statement, setup).run_map(shared_pool)
 
 
-LATE_INDEX_SCRIPT = """import os, sys
-names = open(sys.argv[1]).read().split()[::4]
-if sys.argv[2] == "test" and not os.path.exists("index/data"): sys.exit()
-index = os.popen("cat index/data").read() if sys.argv[2] == "child" else open("index/data").read()
-for name in names: print(name, index)"""
-
-
-@pytest.mark.parametrize(
-    "reader, clone_text, expected_error",
-    [
-        ("task", "one", None),
-        ("task", "two", "differs between the parent's host and a clone's"),
-        ("child", "two", "differs between the parent's host and a clone's"),
-        ("child", None, "is missing on a clone's host"),
-        ("test", None, "is missing on a clone's host"),
-    ],
-)
-def test_file_that_tasks_open_must_equal_the_parents(
-    shared_pool, tmp_path, reader, clone_text, expected_error
-):
-    job = MapJob(tmp_path, [sys.executable, "-c", LATE_INDEX_SCRIPT, "{}", reader], READS)
-    for directory, text in zip(create_local_indexes(tmp_path), (clone_text, "one")):
-        if text is not None:
-            (directory / "data").write_text(text)
-    check_job_with_local_indexes(shared_pool, job, expected_error)
-
-
-def create_local_indexes(directory):
-    """Returns the two directories to which `index` leads, for the clones and for the command."""
-    (directory / "index").symlink_to("/proc/self/cwd/copy")
-    paths = [directory / "copy", directory / "parent/copy"]
-    for path in paths:
-        path.mkdir(parents=True)
-    return paths
-
-
-def check_job_with_local_indexes(pool, job, expected_error):
-    job.input_names = [str(job.directory / "reads1")]
-    job.command = ["env", "--chdir", str(job.directory), *job.command]
-    result = pool.run_command(*job.format_arguments(), cwd=job.directory / "parent", check=False)
-    assert result.returncode == (0 if expected_error is None else 1), result.stderr
-    assert (expected_error or f"{len(job.mates[0]):,} reads") in result.stderr
-
-
-@pytest.mark.parametrize(
-    "statement, change, expected_error",
-    [
-        ("os.listdir('index')", "rm copy/data", "data is missing on a clone's host"),
-        ("os.listdir('index')", "touch copy/old", "is missing on the parent's host"),
-        ("os.system('echo index/* >&2')", "rm -r copy", "is missing on a clone's host"),
-        ("os.system('busybox ls index/ >&2')", "rm copy/data", "is missing on a clone's host"),
-        ("os.path.isdir('index')", "rm -r copy", "is missing on a clone's host"),
-        ("os.system('echo index/data | busybox xargs cat')", "echo >copy/data", "differs"),
-        ("import glob; glob.glob('index/data')", "rm copy/data", "is missing on a clone's host"),
-        ("os.path.lexists('index/')", "rm -r copy", "is missing on a clone's host"),
-        ("os.system('busybox stat index/data')", "rm copy/data", "is missing on a clone's host"),
-        ("ctypes.CDLL(None).syscall(21, b'index/data', 0)", "rm copy/data", "is missing"),  # access
-        ("ctypes.CDLL(None).syscall(2, b'index/data', 0)", "echo >copy/data", "differs"),  # open
-        ("ctypes.CDLL(None).open(b'index/a.py', 0)", ">parent/copy/a.py", "is missing"),
-        ("import linecache; linecache.getlines('index/a.py')", ">copy/a.py", "is missing on the"),
-        ("os.path.islink('index/data')", "rm copy/data", None),
-        ("os.lstat('index'); os.path.lexists('index/data')", "rm copy/data", None),  # As realpath.
-        ("os.system('rm -f index/data')", "rm copy/data", None),
-        ("os.system('index/program')", "echo >>copy/program", "differs"),
-        ("ctypes.CDLL('index/library')", "echo >>copy/library", "differs"),
-        ("sys.path.insert(0, 'index'); import colorsys", "rm copy/data", None),
-        ("sys.path.insert(0, 'index'); import colorsys", "rm -r copy; >parent/copy/a.py", None),
-        ("os.path.isdir('index')", "rm -r copy; >parent/copy/liba.so.1", None),
-        ("os.listdir('index'); os.system('index/program; busybox cat index/d*')", "true", None),
-    ],
-)
-def test_directories_and_programs_of_tasks_must_equal_the_parents(
-    shared_pool, tmp_path, statement, change, expected_error
-):
-    command = create_job(tmp_path, statement, "import ctypes").command
-    job = MapJob(tmp_path, command, (READS[0][:2],))
-    for directory in create_local_indexes(tmp_path):
-        (directory / "data").touch()
-        shutil.copy("/bin/true", directory / "program")
-        shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", directory / "library")
-    # File times have the resolution of a clock tick.
-    subprocess.run(f"{change} && sleep 0.02", shell=True, cwd=tmp_path, check=True)
-    check_job_with_local_indexes(shared_pool, job, expected_error)
-
-
-def test_file_that_tasks_open_must_not_change_during_the_job(shared_pool, tmp_path):
-    job = MapJob(tmp_path, [sys.executable, "-c", LATE_INDEX_SCRIPT, "{}", "task"], READS)
-    (tmp_path / "index").mkdir()
-    (tmp_path / "index/data").write_text("one")
-    arguments = ("--clones=2", "--input=-", "--output=output", "--fork-timeout-ms=60000")
-    process = shared_pool.start_command("map", *arguments, "--", *job.command, cwd=tmp_path)
-    process.stdin.write(READ_TEXT * 40)
-    process.stdin.flush()
-    wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
-    (tmp_path / "next").write_text("two")
-    (tmp_path / "next").rename(tmp_path / "index/data")
-    _, stderr = process.communicate(READ_TEXT, timeout=120)
-    assert process.returncode == 1 and "has changed during the job" in stderr
-
-
 def test_deletion_by_child_of_task_waits_for_the_end_of_the_job(shared_pool, tmp_path):
     setup = "os.mkdir('scratch'); open('scratch/index', 'w').close(); time.sleep(0.05)"
     statement = "assert os.listdir('scratch') and os.system('rm -r scratch') == 0"
@@ -294,12 +192,6 @@ def test_file_with_the_relative_path_of_the_input_is_not_replaced(shared_pool, t
     assert job.output_path.read_text() == "other\n" + READ_TEXT
 
 
-def test_task_can_stat_an_input_that_its_host_lacks(shared_pool, tmp_path):
-    statement = "os.chdir('/proc'); assert os.path.getsize(sys.argv[1]) == size_bytes"
-    setup = "size_bytes = os.path.getsize(sys.argv[1])"
-    create_job(tmp_path, statement, setup).run_map(shared_pool)
-
-
 def test_hisat2_reads_gzip_input_with_fork_in(shared_pool, tmp_path, index_directory):
     job = MapJob(tmp_path, get_aligner_command("hisat2", index_directory, is_paired=True), MATES)
     expected_records = [line for line in job.run_standalone() if line[0] != "@"]
@@ -310,37 +202,10 @@ def test_hisat2_reads_gzip_input_with_fork_in(shared_pool, tmp_path, index_direc
     assert [line for line in job.read_output_lines() if line[0] != "@"] == expected_records
 
 
-def test_directory_of_a_python_script_need_not_exist_for_tasks(shared_pool, tmp_path):
-    clone_directory, parent_directory = create_local_indexes(tmp_path)
-    clone_directory.rmdir()
-    script = "import os, sys; open(sys.argv[1]).read(); os.path.isdir('index')"
-    (parent_directory / "tool").write_text(script)
-    job = MapJob(tmp_path, [sys.executable, "parent/copy/tool", "{}"], (READS[0][:2],))
-    check_job_with_local_indexes(shared_pool, job, None)
-
-
 def test_nftw_removes_trailing_slashes_in_a_task(shared_pool, tmp_path):
     statement = """visit = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(b'.'.__eq__)
 assert ctypes.CDLL(None).nftw(b'.//', visit, 8, 0) == 1"""
     create_job(tmp_path, statement, "import ctypes").run_map(shared_pool)
-
-
-def test_python_script_without_suffix_can_warn_in_a_task(shared_pool, tmp_path):
-    script = "import os, sys; open(sys.argv[1]).read(); os.path.exists('index/tool')"
-    (create_local_indexes(tmp_path)[1] / "tool").write_text(script)
-    job = MapJob(tmp_path, [sys.executable, "parent/copy/tool", "{}"], (READS[0][:2],))
-    check_job_with_local_indexes(shared_pool, job, None)
-
-
-def test_traceback_needs_no_source_file(shared_pool, tmp_path):
-    (create_local_indexes(tmp_path)[1] / "a.py").touch()
-    statement = """import importlib.machinery, linecache
-loader = importlib.machinery.SourceFileLoader("a", "index/a.py")
-linecache.getlines("index/a.py", dict(__name__="a", __loader__=loader))
-sys.modules.update(a=None, b=type(sys)("b")); sys.modules["b"].__file__ = "index/a.py"
-exec(compile("type('A', (), dict(__del__=lambda self: 1 / 0))()", "index/a.py", "exec"))"""
-    job = MapJob(tmp_path, create_job(tmp_path, statement).command, (READS[0][:2],))
-    check_job_with_local_indexes(shared_pool, job, None)
 
 
 def test_getcwd_fails_in_a_directory_that_the_task_has_deleted(shared_pool, tmp_path):

@@ -148,7 +148,9 @@ def fuse_container_prefix(site, tmp_path_factory):
 def test_files_are_merged_below_a_fuse_root(site, fuse_container_prefix, index_directory):
     for path in index_directory.glob("genome.*.ht2"):
         shutil.copy(path, site.directory / "data")
-    summary_path = site.work_directory / "fuse_summary.txt"
+    # In its user namespace, root cannot write to the directory of another user.
+    summary_path = site.work_directory / "fuse" / "summary.txt"
+    summary_path.parent.mkdir()
     options = ["--no-spliced-alignment", "-x", "/data/genome", "--summary-file", summary_path, "-U"]
     command = [*fuse_container_prefix, "hisat2-align-s", *options, "{}"]
     site.run_command("map", *MAP_OPTIONS, "--output=/dev/null", "--", *command, is_root=True)

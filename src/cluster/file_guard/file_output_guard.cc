@@ -16,8 +16,9 @@
 namespace flockfork {
 namespace {
 
-using file_delegation::kExecuteInKernel;
 using Kind = FileOperation::Kind;
+
+constexpr int kExecuteInKernel = -1;
 
 // The link to the directory that restore/process_restore.cc substitutes for a missing one.
 constexpr char kMissingDirectoryLink[] = "/flockfork (deleted)";
@@ -60,19 +61,6 @@ std::string MakePortablePath(const std::string& path, const std::string& resolve
   const std::string& portable_path = names_process ? resolved_path : path;
   if (!portable_path.starts_with(working_directory + "/")) return portable_path;
   return absl::StrCat(".", portable_path.substr(working_directory.size()));
-}
-
-// Returns InvalidArgument if the kernel's result is right.
-absl::StatusOr<FileOperation> DecodeListing(pid_t tid, int fd) {
-  const absl::StatusOr<std::string> path = ReadProcLink(tid, absl::StrCat("fd/", fd));
-  if (absl::IsNotFound(path.status())) return absl::InvalidArgumentError("no directory");
-  FF_RETURN_IF_ERROR(path.status());
-  FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(tid, absl::StrCat("fdinfo/", fd)));
-  if ((ParseNumber(FindField(text, "flags"), /*base=*/8) & file_delegation::kMergedListingFlag) !=
-      0) {
-    return absl::InvalidArgumentError("the caller merges the listings");
-  }
-  return FileOperation{Kind::kListDirectory, *path};
 }
 
 absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& call,
@@ -139,20 +127,6 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
       return decode(Kind::kRemove, arguments[0], arguments[1], arguments[2]);
     case SYS_truncate:
       return decode(Kind::kTruncate, AT_FDCWD, arguments[0], arguments[1]);
-    case SYS_readlink:
-      return decode(Kind::kReadLink, AT_FDCWD, arguments[0]);
-    case SYS_getdents:
-    case SYS_getdents64:
-      return DecodeListing(tid, static_cast<int>(arguments[0]));
-    case SYS_access:
-    case SYS_chmod:
-    case SYS_listxattr:
-      return decode(Kind::kAccessMetadata, AT_FDCWD, arguments[0]);
-    case SYS_faccessat:
-    case SYS_faccessat2:
-    case SYS_fchmodat:
-    case SYS_utimensat:
-      return decode(Kind::kAccessMetadata, arguments[0], arguments[1]);
     default:
       return absl::UnimplementedError("it is not an x86-64 program");
   }
@@ -161,7 +135,7 @@ absl::StatusOr<FileOperation> DecodeOperation(pid_t tid, const seccomp_data& cal
 }  // namespace
 
 absl::StatusOr<FileOutputGuard> FileOutputGuard::Create(pid_t pid, int remote_listener_fd,
-                                                        FileOutputPolicy policy,
+                                                        std::shared_ptr<FileOutputPolicy> policy,
                                                         const std::string& parent_directory) {
   FF_ASSIGN_OR_RETURN(UniqueFd pidfd, OpenPidfd(pid));
   FF_ASSIGN_OR_RETURN(UniqueFd listener, DuplicateRemoteFd(pidfd.Get(), remote_listener_fd));
@@ -212,28 +186,11 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
   if (!operation.ok() && !absl::IsInvalidArgument(operation.status())) {
     return AddContext(operation.status(), "cannot check the files of " + ReadProcessName(tid));
   }
-  const size_t log_file_count = policy_.GetLogFilePaths().size();
-  const bool may_create_temporary_entry = operation.ok() && operation->MayCreateTemporaryEntry() &&
-                                          !policy_.IsTemporaryPath(operation->path);
-  const FileDecision decision =
-      operation.ok() ? policy_.CheckOperation(*operation) : FileDecision::kAllow;
-  if (policy_.GetLogFilePaths().size() > log_file_count) {
-    FF_RETURN_IF_ERROR(delegate_.ReportLogFile(operation->portable_path, listener_.Get()));
+  FileDecision decision = FileDecision::kAllow;
+  if (operation.ok()) {
+    FF_ASSIGN_OR_RETURN(decision, DecideOperation(tid, *operation));
   }
-  if (may_create_temporary_entry && policy_.IsTemporaryPath(operation->path)) {
-    FF_RETURN_IF_ERROR(delegate_.ReportTemporaryEntry(
-        operation->path, temporary_entries_->AddEntry(tid, operation->path), listener_.Get()));
-  }
-  if (operation.ok() && operation->WritesToPath() && policy_.IsTemporaryPath(operation->path)) {
-    temporary_entries_->AddWrittenPath(operation->path);
-  }
-  const bool creates_output =
-      decision == FileDecision::kForbid || decision == FileDecision::kAllowOutputDirectory;
-  if (operation.ok() && (creates_output || decision == FileDecision::kAllow) &&
-      delegate_.NeedsOperation(*operation, creates_output)) {
-    return DelegateOperation(notification.id, *operation, creates_output);
-  }
-  absl::string_view advice = policy_.GetAdvice();
+  absl::string_view advice = policy_->GetAdvice();
   switch (decision) {
     case FileDecision::kAllow:
     case FileDecision::kAllowOutputDirectory:
@@ -270,21 +227,25 @@ absl::Status FileOutputGuard::ServeNotification(const seccomp_notif& notificatio
                    ", where the clones' output would be lost; ", advice));
 }
 
-absl::Status FileOutputGuard::DelegateOperation(uint64_t notification_id,
-                                                const FileOperation& operation,
-                                                bool creates_output) {
-  const file_delegation::Request request{
-      .creates_output = creates_output,
-      .is_source_temporary = policy_.IsTemporaryPath(operation.source_path)};
-  UniqueFd result_fd;
-  FF_ASSIGN_OR_RETURN(const file_delegation::Reply reply,
-                      delegate_.ForwardOperation(operation, request, listener_.Get(), result_fd));
-  if (result_fd.IsValid()) {
-    SendDescriptor(notification_id, result_fd.Get(), operation.flags);
-  } else {
-    SendResponse(notification_id, reply);
+absl::StatusOr<FileDecision> FileOutputGuard::DecideOperation(pid_t tid,
+                                                              const FileOperation& operation) {
+  if (changes_ != nullptr && operation.kind == Kind::kRemove) {
+    return changes_->RecordRemoval(tid, operation);
   }
-  return absl::OkStatus();
+  const bool was_temporary = policy_->IsTemporaryPath(operation.path);
+  const FileDecision decision = policy_->CheckOperation(operation);
+  if (operation.WritesToPath() && policy_->IsTemporaryPath(operation.path)) {
+    if (!was_temporary) temporary_entries_->AddEntry(tid, operation.path);
+    temporary_entries_->AddWrittenPath(operation.path);
+  }
+  if (changes_ == nullptr || !changes_->CollectsFiles()) return decision;
+  if (decision == FileDecision::kForbid) {
+    FF_RETURN_IF_ERROR(changes_->RecordOutput(operation));
+    return FileDecision::kAllow;
+  }
+  const bool moves_own_entry =
+      decision == FileDecision::kFailAsCrossDevice && changes_->IsOwnEntry(operation.source_path);
+  return moves_own_entry ? FileDecision::kAllow : decision;
 }
 
 // `error_number` can be 0 or kExecuteInKernel. The response fails only if the thread died.

@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "base/unique_fd.h"
 #include "cluster/file_guard/background_processes.h"
-#include "cluster/file_guard/file_delegate.h"
+#include "cluster/file_guard/file_changes.h"
 #include "cluster/file_guard/file_output_policy.h"
 #include "cluster/file_guard/temporary_entries.h"
 
@@ -21,7 +21,7 @@ class FileOutputGuard {
   // its host lacks `parent_directory`, the working directory of the fork instant, relative paths
   // are still resolved from there.
   static absl::StatusOr<FileOutputGuard> Create(pid_t pid, int remote_listener_fd,
-                                                FileOutputPolicy policy,
+                                                std::shared_ptr<FileOutputPolicy> policy,
                                                 const std::string& parent_directory);
 
   // Returns OK when no process uses the filter any more. Returns an error when a process is about
@@ -30,16 +30,15 @@ class FileOutputGuard {
   // Calls `throttle` after each notification.
   absl::Status ServeNotifications(const std::function<void()>& throttle);
 
-  // Forwards the operations of `mode` to a delegate, and returns its end of the socket.
-  absl::StatusOr<UniqueFd> EnableDelegation(file_delegation::Mode mode) {
-    return delegate_.CreateSocket(mode);
-  }
+  // Lets `changes` decide about deletions and forbidden writes.
+  void RecordChanges(std::shared_ptr<FileChanges> changes) { changes_ = std::move(changes); }
 
   std::shared_ptr<const TemporaryEntries> GetTemporaryEntries() const { return temporary_entries_; }
 
  private:
   FileOutputGuard(UniqueFd listener, UniqueFd log, std::string working_directory,
-                  FileOutputPolicy policy, BackgroundProcesses background_processes)
+                  std::shared_ptr<FileOutputPolicy> policy,
+                  BackgroundProcesses background_processes)
       : listener_(std::move(listener)),
         log_(std::move(log)),
         working_directory_(std::move(working_directory)),
@@ -47,16 +46,15 @@ class FileOutputGuard {
         background_processes_(std::move(background_processes)) {}
 
   absl::Status ServeNotification(const seccomp_notif& notification);
-  absl::Status DelegateOperation(uint64_t notification_id, const FileOperation& operation,
-                                 bool creates_output);
+  absl::StatusOr<FileDecision> DecideOperation(pid_t tid, const FileOperation& operation);
   void SendResponse(uint64_t notification_id, int error_number) const;
   void SendDescriptor(uint64_t notification_id, int fd, uint64_t open_flags) const;
 
   UniqueFd listener_;
   UniqueFd log_;                   // The clone's standard error.
   std::string working_directory_;  // The clone's, at the time of Create.
-  FileOutputPolicy policy_;
-  FileDelegate delegate_;
+  std::shared_ptr<FileOutputPolicy> policy_;
+  std::shared_ptr<FileChanges> changes_;  // Null unless the process is a task of `flockfork map`.
   std::shared_ptr<TemporaryEntries> temporary_entries_ = std::make_shared<TemporaryEntries>();
   BackgroundProcesses background_processes_;
 };

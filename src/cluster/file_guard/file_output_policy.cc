@@ -93,6 +93,7 @@ FileDecision FileOutputPolicy::CheckOperation(const FileOperation& operation) {
   if (IsTemporaryPath(path)) return kernel_decision;
   if (CreatesTemporaryEntry(operation)) {
     if (operation.has_existing_entry) return FileDecision::kFailAsExisting;
+    if (HasTemporaryName(clone_names_, path)) reused_names_->AddName(path.filename());
     own_names_->AddName(path.filename());
     if (clone_names_ != nullptr) clone_names_->AddName(path.filename());
     return FileDecision::kAllow;

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "cluster/file_guard/temporary_names.h"
-#include "protocol/file_delegation.h"
 
 namespace flockfork {
 
@@ -21,16 +20,24 @@ bool IsNonOutputPath(const std::string& path);
 
 // One system call on a path.
 struct FileOperation {
-  using Kind = file_delegation::Kind;
+  enum class Kind {
+    kOpen,
+    kCreateDirectory,
+    kRename,
+    kLink,
+    kRemove,
+    kTruncate,
+    kCreateSymbolicLink
+  };
 
   // Returns whether the call has the flags or the mode of one by mkstemp or mkdtemp.
   bool MayCreateTemporaryEntry() const;
   bool WritesToPath() const;
 
   Kind kind = Kind::kOpen;
-  std::filesystem::path path;         // Canonical. For kRename and kLink, the new path.
-  uint64_t flags = 0;                 // As in file_delegation::Request.
-  std::string portable_path;          // `path` as for Kind::kReplaceLogFile.
+  std::filesystem::path path;  // Canonical. For kRename and kLink, the new path.
+  uint64_t flags = 0;          // The call's flags, the mode of mkdir, or the length of truncate.
+  std::string portable_path;   // Not canonical, and relative if it is below the working directory.
   std::filesystem::path source_path;  // The canonical old path of kRename and kLink.
   bool has_existing_entry = false;    // At `path`. Set only if MayCreateTemporaryEntry.
 };
@@ -43,7 +50,7 @@ enum class FileDecision {
   kFailAsCrossDevice,  // A rename would move a file of the host to where it is discarded.
   kFailAsExisting,     // An attempt to create a temporary entry finds another.
   kForbid,
-  kForbidSharedTemporaryPath,  // Also with a delegate, which has missed another process's files.
+  kForbidSharedTemporaryPath,  // Another task has used the name.
   kTooManyLogFiles
 };
 
@@ -63,6 +70,13 @@ class FileOutputPolicy {
   FileDecision CheckOperation(const FileOperation& operation);
 
   bool IsTemporaryPath(const std::string& path) const;
+  // Whether another process of the clone had created a temporary entry of the same name.
+  bool HasReusedName(const std::string& path) const {
+    return HasTemporaryName(reused_names_.get(), path);
+  }
+  bool IsLogPath(const std::filesystem::path& path) const;
+  // Returns `path` relative to the temporary directory that contains it.
+  std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
 
   const std::string& GetAdvice() const { return advice_; }
 
@@ -70,10 +84,8 @@ class FileOutputPolicy {
   const std::set<std::string>& GetLogFilePaths() const { return log_file_paths_; }
 
  private:
-  std::optional<std::filesystem::path> RemoveTemporaryDirectory(const std::string& path) const;
   bool HasTemporaryName(const TemporaryNames* names, const std::string& path) const;
   bool CreatesTemporaryEntry(const FileOperation& operation) const;
-  bool IsLogPath(const std::filesystem::path& path) const;
   bool MovesHostEntry(const FileOperation& operation) const;
 
   std::vector<std::string> temporary_directories_;  // Each ends with '/'.
@@ -82,6 +94,7 @@ class FileOutputPolicy {
   std::set<std::string> log_file_paths_;
   size_t log_path_bytes_ = 0;
   std::unique_ptr<TemporaryNames> own_names_ = std::make_unique<TemporaryNames>();
+  std::unique_ptr<TemporaryNames> reused_names_ = std::make_unique<TemporaryNames>();
   TemporaryNames* clone_names_ = nullptr;
 };
 

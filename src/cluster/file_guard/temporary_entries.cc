@@ -13,17 +13,16 @@ constexpr int kMaxDepth = 16;
 
 }  // namespace
 
-int TemporaryEntries::AddEntry(pid_t tid, const std::filesystem::path& path) {
+void TemporaryEntries::AddEntry(pid_t tid, const std::filesystem::path& path) {
   if (!directories_.contains(path.parent_path())) {
-    if (directories_.size() == kMaxDirectoryCount) return -1;
+    if (directories_.size() == kMaxDirectoryCount) return;
     absl::StatusOr<GuestDirectory> handle = OpenGuestDirectory(tid, path.parent_path());
-    if (!handle.ok()) return -1;
+    if (!handle.ok()) return;
     directories_[path.parent_path()].handle = *std::move(handle);
   }
   Directory& directory = directories_[path.parent_path()];
   if (directory.names.size() < TemporaryNames::kMaxNameCount)
     directory.names.insert(path.filename());
-  return directory.handle.fd.Get();
 }
 
 void TemporaryEntries::RemoveEntries() const {

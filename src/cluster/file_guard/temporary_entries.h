@@ -12,9 +12,8 @@ namespace flockfork {
 // thread-safe.
 class TemporaryEntries {
  public:
-  // Call it before the thread `tid` creates the canonical `path`. Returns a descriptor of the
-  // parent directory, which this object owns, or -1.
-  int AddEntry(pid_t tid, const std::filesystem::path& path);
+  // Call it before the thread `tid` creates the canonical `path`.
+  void AddEntry(pid_t tid, const std::filesystem::path& path);
 
   // Call it for each path in or below those entries that the processes write.
   void AddWrittenPath(const std::filesystem::path& path);

@@ -14,13 +14,14 @@
 #include "cluster/host/standby_probe.h"
 #include "cluster/resources/host_cgroups.h"
 #include "metrics/metrics.h"
+#include "protocol/task_files.h"
 #include "store/fork_store.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kStdoutPipeBytes = 1 << 20;
-constexpr Duration kFurtherRestoreTimeout = 120s;
+constexpr Duration kTaskRestoreTimeout = 120s;
 constexpr int kMaxRestoreTries = 20;
 constexpr Duration kMinSampleInterval = 200ms;
 constexpr Duration kMaxSampleInterval = 2s;
@@ -105,35 +106,40 @@ void CloneAttempt::ReleaseProcess() {
 }
 
 absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::StartTaskProcess(int stdout_fd,
-                                                                            int channel_fd) {
-  auto further = RestoreTaskProcess(stdout_fd);
+                                                                            int channel_fd,
+                                                                            uint32_t file_flags) {
+  auto task_process = RestoreTaskProcess(stdout_fd, file_flags);
   // A pause of the host aborts a restore, which has had no effect yet.
-  for (int try_count = 1; try_count < kMaxRestoreTries && absl::IsAborted(further.status());
+  for (int try_count = 1; try_count < kMaxRestoreTries && absl::IsAborted(task_process.status());
        ++try_count) {
-    further = RestoreTaskProcess(stdout_fd);
+    task_process = RestoreTaskProcess(stdout_fd, file_flags);
   }
-  FF_RETURN_IF_ERROR(further.status());
+  FF_RETURN_IF_ERROR(task_process.status());
   const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
-  FF_RETURN_IF_ERROR(
-      (*further)->GetProcess().ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
-  return further;
+  FF_RETURN_IF_ERROR((*task_process)
+                         ->GetProcess()
+                         .ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
+  return task_process;
 }
 
-absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(int stdout_fd) {
-  FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> further, task_processes_.CreateProcess());
-  const auto on_paging_failure = [this, &process = *further](const absl::Status& status) {
+absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(int stdout_fd,
+                                                                              uint32_t file_flags) {
+  FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> task_process, task_processes_.CreateProcess());
+  const auto on_paging_failure = [this, &process = *task_process](const absl::Status& status) {
     if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
     process.RecordFailure(MakeGuestError(ECHILD, DescribePagingFailure(status)));
   };
-  RestoredProcess& process = further->GetProcess();
-  FF_RETURN_IF_ERROR(
-      process.RestoreImage(image_, {.stdout_fd = stdout_fd,
-                                    .stderr_fd = log_->GetFd(),
-                                    .deadline = Clock::now() + kFurtherRestoreTimeout,
-                                    .cgroup = cgroup_.get(),
-                                    .socket_path = context_.config.GetGuestSocketPath(),
-                                    .on_paging_failure = on_paging_failure}));
-  return further;
+  task_process->SetFileFlags(file_flags);
+  RestoredProcess& process = task_process->GetProcess();
+  FF_RETURN_IF_ERROR(process.RestoreImage(
+      image_, {.stdout_fd = stdout_fd,
+               .stderr_fd = log_->GetFd(),
+               .deadline = Clock::now() + kTaskRestoreTimeout,
+               .cgroup = cgroup_.get(),
+               .socket_path = context_.config.GetGuestSocketPath(),
+               .on_paging_failure = on_paging_failure,
+               .has_private_writes = (file_flags & task_files::kPrivateWrites) != 0}));
+  return task_process;
 }
 
 std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()>& on_hold) {

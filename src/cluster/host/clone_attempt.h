@@ -69,7 +69,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   // Restores and releases a further process, which must not outlive this object. It is killed when
   // the clone ends.
-  absl::StatusOr<std::shared_ptr<TaskProcess>> StartTaskProcess(int stdout_fd, int channel_fd);
+  absl::StatusOr<std::shared_ptr<TaskProcess>> StartTaskProcess(int stdout_fd, int channel_fd,
+                                                                uint32_t file_flags);
   std::weak_ptr<CloneCgroup> GetCgroup() const { return cgroup_; }
   const TaskProcessSet& GetTaskProcesses() const { return task_processes_; }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
@@ -87,7 +88,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
  private:
   void RecordFailure(AttemptOutcome outcome);
   ProcessUsage MeasureProcesses();
-  absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd);
+  absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd,
+                                                                  uint32_t file_flags);
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   std::string KeepWrittenFiles(AttemptOutcome& outcome);

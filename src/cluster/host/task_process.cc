@@ -44,6 +44,16 @@ bool TaskProcess::WaitForFileGuards() {
   return outcome_.ok();
 }
 
+void TaskProcess::SetFileChanges(std::shared_ptr<const FileChanges> changes) {
+  const absl::MutexLock lock(&mutex_);
+  file_changes_ = std::move(changes);
+}
+
+std::shared_ptr<const FileChanges> TaskProcess::GetFileChanges() {
+  const absl::MutexLock lock(&mutex_);
+  return file_changes_;
+}
+
 absl::Status TaskProcess::WaitForOutcome() {
   if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
     KillNamespace(MakeGuestError(ECHILD, reason));

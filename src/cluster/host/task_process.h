@@ -3,6 +3,7 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,6 +13,8 @@
 #include "cluster/host/restored_process.h"
 
 namespace flockfork {
+
+class FileChanges;
 
 // A RestoredProcess with an outcome that only its clone learns. Thread-safe.
 class TaskProcess {
@@ -30,6 +33,13 @@ class TaskProcess {
   // `clean_up` runs before a failure becomes the outcome.
   void RemoveFileGuard(std::function<void()> clean_up);
 
+  // The flags of protocol/task_files.h. They are set before the process is released.
+  void SetFileFlags(uint32_t flags) { file_flags_ = flags; }
+  uint32_t GetFileFlags() const { return file_flags_; }
+  void SetFileChanges(std::shared_ptr<const FileChanges> changes);
+  // Call it after WaitForOutcome. Returns null if the process has had no file guard.
+  std::shared_ptr<const FileChanges> GetFileChanges();
+
   // Call it once, after the process has been released.
   absl::Status WaitForOutcome();
 
@@ -42,6 +52,8 @@ class TaskProcess {
   absl::Status outcome_ ABSL_GUARDED_BY(mutex_);
   int guard_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<std::function<void()>> failure_cleanups_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const FileChanges> file_changes_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<uint32_t> file_flags_ = 0;
   // Last, because its threads use the members above until it is destroyed.
   const std::unique_ptr<RestoredProcess> process_;
 };

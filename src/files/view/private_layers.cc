@@ -51,7 +51,8 @@ PrivateLayers::~PrivateLayers() {
 }
 
 // Linux 6.1 takes an overlay's layers only as paths of attached mounts, and binds only from those.
-absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::string& view_path) {
+absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::string& view_path,
+                                                     bool is_served) {
   FF_ASSIGN_OR_RETURN(const UniqueFd staging, CreateDetachedMount("tmpfs"));
   FF_RETURN_IF_ERROR(MoveMount(staging.Get(), AT_FDCWD, "/"));
   if (fchdir(staging.Get()) != 0 || mkdir("lower", S_IRWXU) != 0 ||
@@ -65,8 +66,16 @@ absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::
   if (!overlay.ok()) overlay = CreateOverlay(".", layers_.size(), upper);
   FF_RETURN_IF_ERROR(overlay.status());
   FF_RETURN_IF_ERROR(MoveMount(overlay->Get(), AT_FDCWD, "lower"));
-  layers_.push_back({view_path, std::move(upper), std::move(lower)});
+  layers_.push_back({view_path, std::move(upper), std::move(lower), is_served});
   return overlay;
+}
+
+const PrivateLayers::Layer* PrivateLayers::FindLayer(const std::string& view_path,
+                                                     bool is_served) const {
+  const auto layer = std::ranges::find_if(layers_, [&](const Layer& candidate) {
+    return candidate.view_path == view_path && candidate.is_served == is_served;
+  });
+  return layer == layers_.end() ? nullptr : &*layer;
 }
 
 absl::Status PrivateLayers::VisitEntries(

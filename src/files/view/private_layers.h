@@ -20,6 +20,7 @@ class PrivateLayers {
     std::string view_path;  // Where the process sees the layer's root.
     UniqueFd upper_directory;
     UniqueFd lower_directory;
+    bool is_served = false;  // The one layer of all served mounts.
   };
 
   // Something that the process has created, changed or deleted.
@@ -41,7 +42,11 @@ class PrivateLayers {
 
   // Returns the root of an overlay on the detached mount `lower`. The calling thread has entered
   // the process's mount namespace, where a later mount has to cover its root directory.
-  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& view_path);
+  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& view_path,
+                                        bool is_served);
+
+  // Returns null if no call of MountOverlay has had these arguments.
+  const Layer* FindLayer(const std::string& view_path, bool is_served) const;
 
   // Visits each directory before its entries. The process must have ended.
   absl::Status VisitEntries(absl::FunctionRef<absl::Status(const Entry&)> visit) const;

@@ -5,6 +5,7 @@
 
 #include "base/file_io.h"
 #include "base/machine.h"
+#include "base/text_file.h"
 #include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/read_extraction.h"
 #include "genomics/encoder/fastq_writer.h"

@@ -10,9 +10,9 @@
 #include "genomics/mergers/star_count_mergers.h"
 #include "genomics/mergers/summary_merger.h"
 #include "output/cleanup_process.h"
+#include "output/file_identity.h"
 #include "output/output_path.h"
 #include "output/path_lock.h"
-#include "protocol/map/file_checksum.h"
 
 namespace flockfork {
 

@@ -10,7 +10,6 @@
 #include "map/job/repeated_name_check.h"
 #include "map/job/sample_tasks.h"
 #include "map/job/task_collector.h"
-#include "map/parent/opened_file_check.h"
 #include "output/output_path.h"
 
 namespace flockfork {
@@ -85,8 +84,6 @@ absl::Status CommandJobIo::ConfigureTasks() {
     cutter_->RequireReadNames();
   // A sorted job keeps idle hosts, which a job that writes its input may need.
   if (sort_ != nullptr) FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
-  queue_.SetOutputCheck(
-      std::bind_front(&OpenedFileCheck::CheckTaskOutput, OpenedFileCheck(*parent_)));
   queue_.SetProgram(*parent_, program_.batch_base_count());
   return absl::OkStatus();
 }
@@ -166,7 +163,6 @@ absl::Status CommandJobIo::WriteSortedOutput() {
 }
 
 absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
-  FF_RETURN_IF_ERROR(parent_->FinishFileChecks());
   FF_RETURN_IF_ERROR(output_.PrepareCommit());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.CommitFiles());

@@ -234,7 +234,6 @@ absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
   task.task_id = *task_id;
   if (!task.failure.ok()) return true;
   FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
-  if (check_output_) FF_RETURN_IF_ERROR(check_output_(task.output));
   return true;
 }
 

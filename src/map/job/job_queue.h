@@ -36,10 +36,6 @@ class JobQueue final : public QueueIo {
   void SetProgram(JobParent& parent, uint64_t batch_base_count);
   // The outputs then include the tasks' files.
   void EnableFileCollection(bool includes_temporary_files);
-  // ReceiveTask fails if `check` fails for the output.
-  void SetOutputCheck(std::function<absl::Status(const TaskOutput&)> check) {
-    check_output_ = std::move(check);
-  }
 
   // Whether the retained inputs are below their limit. Only ReceiveTask frees them, so the thread
   // that receives must not wait for that.
@@ -89,7 +85,6 @@ class JobQueue final : public QueueIo {
   JobParent* parent_ = nullptr;
   ff_task_queue_options queue_options_{};
   uint64_t max_retained_bytes_ = 0;
-  std::function<absl::Status(const TaskOutput&)> check_output_;
   std::string collection_request_;
 
   // The driver's mutex guards these.

@@ -27,11 +27,6 @@ class JobParent {
   // Returns the ID of the fork.
   virtual absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) = 0;
 
-  // Calls CompareWithParentFiles on the parent's host. Succeeds if the parent is lost.
-  virtual absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) = 0;
-  // Repeats the comparisons that could not be made. Called after the last of those calls.
-  virtual absl::Status FinishFileChecks() { return absl::OkStatus(); }
-
   // Fails once FinishProgram can no longer succeed.
   virtual absl::Status CheckProgram() { return absl::OkStatus(); }
   // Renames stale log files. Lets a job's own program end, and returns what its wrapper script

@@ -8,8 +8,6 @@
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
-#include "map/executable_file.h"
-#include "map/parent/opened_file_check.h"
 #include "map/parent/program_inspection.h"
 #include "map/parent/segment_cleanup.h"
 #include "output/stale_logs.h"
@@ -24,19 +22,13 @@ using map_protocol::Order;
 // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
-constexpr char kEnvPath[] = "/usr/bin/env";
 
 }  // namespace
 
 absl::Status SuspendedProgram::StartProgram(const CommandExecutor& execute) {
   FF_RETURN_IF_ERROR(socket_.CreateSocket());
-  std::vector<std::string> arguments = command_.arguments;
-  // Only a process with the shim can start the tracer of a statically linked launcher.
-  if (!absl::StrContains(arguments[0], '=') && access(kEnvPath, X_OK) == 0 &&
-      BypassesShim(FindExecutable(arguments[0].c_str(), /*searches_path=*/true))) {
-    arguments.insert(arguments.begin(), kEnvPath);
-  }
-  FF_RETURN_IF_ERROR(process_.Start(arguments, {command_.inputs, socket_.GetPath()}, execute));
+  FF_RETURN_IF_ERROR(
+      process_.Start(command_.arguments, {command_.inputs, socket_.GetPath()}, execute));
   for (const auto method : {&SuspendedProgram::ServeRequests, &SuspendedProgram::WatchProgram}) {
     std::thread([program = shared_from_this(), method] {
       program->state_.RecordError(std::invoke(method, *program));
@@ -72,25 +64,6 @@ absl::StatusOr<std::string> SuspendedProgram::ForkProgram(const map_protocol::Fo
   const map_protocol::Request outcome = state_.ReadValue(&State::order_outcome);
   if (outcome.has_failed) return absl::UnknownError("cannot fork: " + outcome.GetText());
   return outcome.GetText();
-}
-
-absl::Status SuspendedProgram::CheckOpenedFiles(std::span<const OpenedFile> files) {
-  if (!parent_.host_paths_by_mount_point.empty()) {
-    if (!HasWrapper()) {
-      return CompareWithFuseContainer(parent_, start_time_ns_, mount_namespace_.Get(),
-                                      root_directory_.Get(), files);
-    }
-    const auto mount_namespace = OpenProcFile(GetParentPid(), "ns/mnt", O_RDONLY);
-    const auto root = OpenProcFile(GetParentPid(), "root", O_PATH);
-    if (mount_namespace.ok() && root.ok()) {
-      return CompareWithFuseContainer(parent_, start_time_ns_, mount_namespace->Get(), root->Get(),
-                                      files);
-    }
-  }
-  const absl::Status status = CompareWithParentFiles(parent_, start_time_ns_, files);
-  // The files of a container can be reached only through its process.
-  std::error_code error;
-  return status.ok() || exists(parent_.LocateFile("/"), error) ? status : absl::OkStatus();
 }
 
 absl::Status SuspendedProgram::CheckProgram() {

@@ -29,7 +29,6 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) override;
-  absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) override;
   absl::Status CheckProgram() override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
   void KillProgram() override;
@@ -66,7 +65,6 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   const ExpandedCommand command_;
   const ProfileOptions profile_options_;
   const std::time_t start_time_ = std::time(nullptr);
-  const int64_t start_time_ns_ = ReadFileClockNanoseconds();
   MergePlanner merge_planner_;
   ControlSocket socket_;
   ProgramProcess process_;

@@ -1,12 +1,9 @@
 #include "map/resident/remote_parent.h"
 
-#include <array>
 #include <iostream>
-#include <numeric>
 #include <thread>
 
 #include "client/framing.h"
-#include "map/parent/opened_file_check.h"
 #include "output/stale_logs.h"
 
 namespace flockfork {
@@ -14,20 +11,6 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kRestartTimeout = 15s;
-
-std::array<OpenedFile, 2> SplitListing(const OpenedFile& directory) {
-  std::array parts{directory, directory};
-  parts[0].listing.max_hash = std::midpoint(directory.listing.min_hash, directory.listing.max_hash);
-  parts[1].listing.min_hash = parts[0].listing.max_hash + 1;
-  for (OpenedFile& part : parts) {
-    const auto is_outside = [&part](uint32_t hash) {
-      return hash < part.listing.min_hash || hash > part.listing.max_hash;
-    };
-    std::erase_if(part.listing.hashes, is_outside);
-    std::erase_if(part.listing.new_hashes, is_outside);
-  }
-  return parts;
-}
 
 }  // namespace
 
@@ -57,49 +40,6 @@ absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkCo
   call.set_fork_command(&order.parameters, sizeof order.parameters);
   call.mutable_fork_command()->append(order.clone_hosts);
   return CallParent(std::move(call));
-}
-
-absl::Status RemoteParent::CheckOpenedFiles(std::span<const OpenedFile> files) {
-  proto::ParentCall call;
-  call.set_opened_files(EncodeOpenedFiles(files));
-  if (call.opened_files().size() > kMaxAdminRequestBytes / 2 && files.size() > 1) {
-    FF_RETURN_IF_ERROR(CheckOpenedFiles(files.first(files.size() / 2)));
-    return CheckOpenedFiles(files.subspan(files.size() / 2));
-  }
-  if (call.opened_files().size() > kMaxAdminRequestBytes / 2 && files[0].is_listed &&
-      files[0].listing.hashes.size() + files[0].listing.new_hashes.size() > 1) {
-    return CheckOpenedFiles(SplitListing(files[0]));
-  }
-  const auto error = check_error_.ok() ? CallParent(std::move(call)) : check_error_;
-  if (error.ok()) return error->empty() ? absl::OkStatus() : absl::FailedPreconditionError(*error);
-  check_error_ = error.status();
-  unchecked_files_.insert(unchecked_files_.end(), files.begin(), files.end());
-  return absl::OkStatus();
-}
-
-absl::Status RemoteParent::FinishFileChecks() {
-  // A call needs etcd, and the daemons of both hosts.
-  for (int call_count = 0; !unchecked_files_.empty(); ++call_count) {
-    if (call_count > 0 && !absl::IsUnavailable(check_error_) &&
-        !absl::IsDeadlineExceeded(check_error_))
-      break;
-    if (call_count == 1) {
-      std::cerr << absl::StrCat(
-          "flockfork: waiting to compare the tasks' files with the parent's: ",
-          check_error_.message(), "\n");
-    }
-    std::this_thread::sleep_for(kRetryInterval);
-    check_error_ = absl::OkStatus();
-    FF_RETURN_IF_ERROR(CheckOpenedFiles(std::exchange(unchecked_files_, {})));
-  }
-  // A job outlives its parent. This host's files are then the only reference.
-  const ProcessDescription this_host{.working_directory = working_directory_};
-  std::erase_if(unchecked_files_, [&](const OpenedFile& file) {
-    return is_in_container_ || file.is_listed ||
-           access(this_host.LocateFile(file.path).c_str(), R_OK) != 0;
-  });
-  return AddContext(CompareWithParentFiles(this_host, /*start_time_ns=*/0, unchecked_files_),
-                    "the resident parent has ended, so the submitting host replaces its host");
 }
 
 absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effects) {

@@ -17,8 +17,6 @@ class RemoteParent : public JobParent {
 
   absl::StatusOr<proto::ProgramDescription> WaitForForkPoint() override;
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) override;
-  absl::Status CheckOpenedFiles(std::span<const OpenedFile> files) override;
-  absl::Status FinishFileChecks() override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
 
  private:
@@ -30,8 +28,6 @@ class RemoteParent : public JobParent {
   std::filesystem::path working_directory_;
   uint64_t parent_id_ = 0;
   bool is_in_container_ = false;
-  std::vector<OpenedFile> unchecked_files_;
-  absl::Status check_error_;  // Why they are unchecked.
 };
 
 }  // namespace flockfork

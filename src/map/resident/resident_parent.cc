@@ -96,11 +96,6 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
       return absl::NotFoundError(
           "the job's resident parent has ended, and another `flockfork serve` has its name");
     }
-    if (!call.opened_files().empty()) {
-      FF_ASSIGN_OR_RETURN(const std::vector<OpenedFile> files,
-                          DecodeOpenedFiles(call.opened_files()));
-      return std::string(program_->CheckOpenedFiles(files).message());
-    }
     if (const auto& paths = call.log_file_paths(); !paths.empty()) {
       return std::string(
           RenameStaleLogFiles(program_->GetParentPid(), {paths.begin(), paths.end()}).message());

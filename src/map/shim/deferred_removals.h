@@ -1,7 +1,7 @@
 // Files and directories that the program created before its fork point, and that any process of a
 // task deletes. On a shared file system, other clones and later attempts still need them. So the
-// shim replaces unlink(2), rmdir(2) and remove(3) for an entry that is older than the clone: the
-// call succeeds, and the parent removes the entry when the job is complete.
+// daemon's file guard records the deletion, and the parent removes the entry when the job is
+// complete.
 #pragma once
 
 #include <cstdint>

@@ -3,23 +3,19 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <atomic>
 #include <map>
 
 #include "base/text_file.h"
 #include "map/shim/descriptors.h"
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/merged_file_guard.h"
-#include "map/shim/private_heap.h"
-#include "protocol/file_delegation.h"
+#include "protocol/task_files.h"
 
 namespace flockfork {
 namespace {
 
 struct DetachedFile {
   std::string content;
-  uint64_t inode = 0;
-  std::optional<FileId> copy_id;  // Set in a task's process.
   // Descriptors with equal status flags and offsets are taken to be duplicates of each other.
   std::map<std::pair<int, off_t>, std::vector<int>> fds_by_flags_and_offset;
 };
@@ -29,39 +25,12 @@ std::map<std::string, DetachedFile>& GetFilesByPath() {
   return *files;
 }
 
-// A list without a lock, which a child of fork(2) could inherit in the locked state.
-struct WrittenPath {
-  std::string path;
-  const WrittenPath* previous = nullptr;
-};
-std::atomic<const WrittenPath*> last_written_path = nullptr;
-
-// A clone's host can lack a symbolic link in the path by which the program knows the file.
-std::string FindWrittenPath(int fd) {
-  for (const WrittenPath* entry = last_written_path; entry != nullptr; entry = entry->previous) {
-    struct stat status {};
-    if (lstat(entry->path.c_str(), &status) == 0 &&
-        GetFileId(fd) == FileId{status.st_dev, status.st_ino})
-      return entry->path;
-  }
-  return GetDescriptorTarget(fd);
-}
-
 }  // namespace
-
-void RecordWrittenPath(int directory_fd, const char* path) {
-  constexpr size_t kMaxPathCount = 256;
-  static std::atomic<size_t> path_count = 0;
-  if (++path_count > kMaxPathCount) return;
-  const PrivateHeapScope private_heap;
-  auto* const entry = new WrittenPath{GetAbsolutePath(directory_fd, path), last_written_path};
-  while (!last_written_path.compare_exchange_weak(entry->previous, entry)) continue;
-}
 
 absl::Status DetachOutputFile(int fd) {
   const UniqueFd duplicate(fcntl(fd, F_DUPFD_CLOEXEC, 0));
   FF_ASSIGN_OR_RETURN(const UniqueFd null_fd, OpenNullDevice());
-  const std::string path = FindReplacedPath(fd).value_or(FindWrittenPath(fd));
+  const std::string path = FindReplacedPath(fd).value_or(GetDescriptorTarget(fd));
   FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));
   absl::StatusOr<std::string> content =
       ReadTextFile(absl::StrCat("/proc/self/fd/", duplicate.Get()));
@@ -71,7 +40,6 @@ absl::Status DetachOutputFile(int fd) {
   FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kDetachment, AT_FDCWD, path.c_str()));
   DetachedFile& file = GetFilesByPath()[path];
   file.content = *std::move(content);
-  file.inode = GetFileId(duplicate.Get()).value_or(FileId()).inode;
   const int flags = fcntl(duplicate.Get(), F_GETFL) & (O_ACCMODE | O_APPEND);
   file.fds_by_flags_and_offset[{flags, lseek(duplicate.Get(), 0, SEEK_CUR)}].push_back(fd);
   return absl::OkStatus();
@@ -97,9 +65,8 @@ absl::Status ReopenDetachedFiles() {
   for (auto& [path, file] : GetFilesByPath()) {
     // The host's file must be neither copied nor marked as stale.
     const UniqueFd private_copy(
-        open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | file_delegation::kOpenPrivateFlag,
+        open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_TRUNC | task_files::kKeepOriginalFlag,
              DEFFILEMODE));
-    file.copy_id = GetFileId(private_copy.Get());
     FF_RETURN_IF_ERROR(WriteTextFile(path, file.content));
     for (const auto& [flags_and_offset, fds] : file.fds_by_flags_and_offset) {
       const UniqueFd new_fd(open(path.c_str(), flags_and_offset.first | O_CLOEXEC));
@@ -110,13 +77,6 @@ absl::Status ReopenDetachedFiles() {
     }
   }
   return absl::OkStatus();
-}
-
-std::optional<Removal> FindOriginalOfCopy(int fd) {
-  for (const auto& [path, file] : GetFilesByPath()) {
-    if (file.copy_id == GetFileId(fd)) return Removal{file.inode, path};
-  }
-  return std::nullopt;
 }
 
 }  // namespace flockfork

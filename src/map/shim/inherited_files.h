@@ -22,10 +22,4 @@ std::vector<std::string> ListDetachedFiles();
 // Called in a task's process, after ff_delegate_file_output.
 absl::Status ReopenDetachedFiles();
 
-// If `fd` is the task's copy of a detached file, returns the removal of the parent's file.
-std::optional<Removal> FindOriginalOfCopy(int fd);
-
-// Called before each open for writing that precedes the fork point.
-void RecordWrittenPath(int directory_fd, const char* path);
-
 }  // namespace flockfork

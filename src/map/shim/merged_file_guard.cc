@@ -9,7 +9,6 @@
 
 #include "map/shim/descriptors.h"
 #include "map/shim/guest_mutex.h"
-#include "protocol/file_delegation.h"
 
 namespace flockfork {
 namespace {
@@ -71,10 +70,14 @@ std::optional<std::string> FindReplacedPath(int fd) {
   return std::nullopt;
 }
 
+// A deletion would be repeated on the parent's host, so this renames a file over the FIFO.
 void HideMergedFifo(int directory_fd, const char* path) {
-  if (GetFileType(directory_fd, path) != S_IFIFO || !file_delegation::IsDelegating()) return;
-  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | file_delegation::kOpenPrivateFlag;
-  const UniqueFd private_file(openat(directory_fd, path, flags, DEFFILEMODE));
+  if (GetFileType(directory_fd, path) != S_IFIFO) return;
+  const UniqueFd fifo(openat(directory_fd, path, O_PATH | O_CLOEXEC));
+  const std::string fifo_path = GetDescriptorTarget(fifo.Get());
+  const std::string new_path = fifo_path.substr(0, fifo_path.rfind('/')) + "/.flockfork-merged";
+  if (mknod(new_path.c_str(), S_IFREG | DEFFILEMODE, 0) == 0)
+    rename(new_path.c_str(), fifo_path.c_str());
 }
 
 }  // namespace flockfork

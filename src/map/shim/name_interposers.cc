@@ -57,7 +57,7 @@ int InterposeMakeDirectory(const char* path, mode_t mode) {
 }
 
 ssize_t InterposeReadLink(const char* path, char* buffer, size_t size) {
-  const ssize_t result = CallWithRestart([=] { return syscall(SYS_readlink, path, buffer, size); });
+  const ssize_t result = syscall(SYS_readlink, path, buffer, size);
   // jemalloc reads this link before it can allocate.
   if (result >= 0 && !std::string_view(path).ends_with("malloc.conf")) {
     InterceptFileAccess(FileAccess::kLinkResolution, AT_FDCWD, path);

@@ -12,7 +12,7 @@
 #include "map/shim/inherited_files.h"
 #include "map/shim/launcher_descriptors.h"
 #include "map/shim/merged_file_guard.h"
-#include "protocol/file_delegation.h"
+#include "protocol/task_files.h"
 #include "system/temporary_directories.h"
 
 namespace flockfork {
@@ -146,11 +146,7 @@ absl::Status GuardFileOutput(const ProcessPolicy& policy, ff_cluster* cluster,
   const ff_file_rules rules{.temporary_directories = directory_array.data(),
                             .log_patterns = pattern_array.data(),
                             .advice = advice.c_str()};
-  const bool has_delegate = collects_files || !log_patterns.empty();
-  const int result = has_delegate ? ff_delegate_file_output(cluster, &rules, collects_files)
-                                  : ff_forbid_file_output(cluster, &rules);
-  if (result < 0) return absl::UnknownError(ff_get_last_error());
-  if (has_delegate) FF_RETURN_IF_ERROR(channel.AttachFileSocket(UniqueFd(result).Get()));
+  if (ff_guard_task_files(cluster, &rules) < 0) return absl::UnknownError(ff_get_last_error());
   return ReopenDetachedFiles();
 }
 

@@ -13,7 +13,6 @@
 
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
-#include "map/executable_file.h"
 #include "map/shim/clone_marker.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/executed_program.h"
@@ -27,7 +26,6 @@
 #include "map/shim/pipe_guard.h"
 #include "map/shim/private_heap.h"
 #include "map/shim/process_restart.h"
-#include "map/shim/python_caller.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
 #include "map/shim/substitute_guard.h"
@@ -36,6 +34,7 @@
 #include "map/shim/worker_execution.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/substitute_errors.h"
+#include "protocol/view_inode.h"
 #include "system/init_process.h"
 #include "system/procfs.h"
 
@@ -73,11 +72,6 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (!has_input_argument_ || clone_pid_ != 0) return;
   RecordLauncherDescriptors();
-  // CheckSandbox would refuse a Go program for its flockfork-trace.
-  if (IsGoProgram("/proc/self/exe") &&
-      FindField(ReadTextFile("/proc/self/status").value_or(""), "TracerPid") != "0") {
-    return;
-  }
   LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
@@ -117,19 +111,7 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd.ok()) ReportFailureAndExit(fd.status());
   if (!fd->IsValid()) {
     if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
-    if (clone_pid_ == 0 && has_input_argument_ && (flags & O_ACCMODE) != O_RDONLY)
-      RecordWrittenPath(directory_fd, path);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
-    if (IsInTask() && std::string_view(path).ends_with(".py") &&
-        faccessat(directory_fd, path, F_OK, AT_EACCESS) != 0 &&
-        (IsCalledByPythonTraceback() || IsImportedPythonFile(path)))
-      return std::nullopt;
-    // find(1) and grep(1) open a directory before fdopendir(3), and skip it after an error.
-    if (IsInTask() && (flags & (O_PATH | O_ACCMODE)) == O_RDONLY &&
-        (*path == '/' || (directory_fd == AT_FDCWD && (flags & O_DIRECTORY) != 0)) &&
-        IsMissingWorkingDirectory(absl::StartsWith(path, "..") ? "." : path)) {
-      ExitIfFailed(LogFileAccess(FileAccess::kListing, AT_FDCWD, path));
-    }
     if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
     return std::nullopt;
   }
@@ -148,36 +130,21 @@ void Shim::InterceptRead(int fd) {
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
 }
 
-std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches_path,
-                                                 char* const* arguments, char* const* environment) {
+void Shim::InterceptExecute(const char* file, bool searches_path, char* const* arguments,
+                            char* const* environment) {
   const PrivateHeapScope private_heap;
   // bubblewrap makes the call inside the finished sandbox.
   if (has_input_argument_ && clone_pid_ == 0 &&
       std::string_view(program_invocation_short_name) == "bwrap") {
     ExitIfFailed(CheckShimIsInherited());
   }
-  ExecutedProgram program = DescribeExecutedProgram(file, searches_path, arguments, environment);
-  if (is_forking_) return std::nullopt;
-  if (program.path.empty()) {
-    for (const std::string& path : ListExecutableCandidates(file, searches_path)) {
-      ExitIfFailed(LogFileAccess(FileAccess::kFailedLookup, AT_FDCWD, path.c_str()));
-    }
-    return std::nullopt;
+  if (!is_forking_ && HasResidentLog()) {
+    ExitIfFailed(LogExecutedProgram(file, searches_path, arguments, environment,
+                                    config_.inputs[0].argument));
   }
-  if (std::ranges::count(program.unobserved_arguments, config_.inputs[0].argument) > 0) {
-    // It must be a launcher, whose program has the shim. Only a script can name further readers.
-    std::erase_if(program.unobserved_arguments,
-                  [](const std::string& argument) { return !absl::StrContains(argument, ' '); });
-  }
-  ExitIfFailed(LogApplicationFile(FileAccess::kRead, program.path.c_str()));
-  ExitIfFailed(LogArgumentFiles(program));
-  const bool has_log = clone_pid_ != 0 || GetResidentLogPath() != nullptr;
-  if (!program.lacks_shim || !has_log) return std::nullopt;
-  return CreateTracerCall(program, config_.socket_path, arguments, environment);
 }
 
 void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
-  if (IsFailedLookup(access) && FindInput(directory_fd, path).has_value()) return;
   if (access != FileAccess::kLinkResolution) {
     CheckPath(directory_fd, path, access == FileAccess::kChange);
   }
@@ -186,7 +153,6 @@ void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path
 
 void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {
   CheckPath(directory_fd, path, /*is_change=*/true);
-  if (IsInTask()) ExitIfFailed(LogFileAccess(FileAccess::kChange, directory_fd, path));
 }
 
 void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
@@ -196,20 +162,6 @@ void Shim::CheckPath(int directory_fd, const char* path, bool is_change) {
     return;
   const GuestMutexLock lock(&mutex_);
   ExitIfFailed(CheckDerivedName(config_, directory_fd, path, policy_.log_file_patterns));
-}
-
-UniqueFd Shim::CreateInputStub(int directory_fd, const char* path) const {
-  const std::optional<uint32_t> input_index =
-      IsInTask() ? FindInput(directory_fd, path) : std::nullopt;
-  if (!input_index.has_value() || config_.inputs[*input_index].is_substitute) return {};
-  const int64_t size_bytes = config_.inputs[*input_index].size_bytes;
-  UniqueFd fd(memfd_create("flockfork-input", MFD_CLOEXEC));
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
-                      std::cmp_greater(size_bytes, limit.rlim_cur) ||
-                      ftruncate(fd.Get(), size_bytes) != 0) {
-    fd.Reset();
-  }
-  return fd;
 }
 
 const ShimInput* Shim::InterceptMissingPath(int directory_fd, const char* path) {
@@ -255,14 +207,12 @@ std::optional<uint32_t> Shim::FindInput(int directory_fd, const char* path) cons
   }
   for (uint32_t input_index = 0; input_index < config_.inputs.size(); ++input_index) {
     const ShimInput& input = config_.inputs[input_index];
-    const bool is_same_file = exists && status.st_ino == input.inode &&
-                              status.st_size == input.size_bytes &&
-                              status.st_mtim.tv_sec == input.modify_time_seconds;
+    const bool is_same_file =
+        exists && GetComparableInode(status.st_ino) == GetComparableInode(input.inode) &&
+        status.st_size == input.size_bytes && status.st_mtim.tv_sec == input.modify_time_seconds;
     if (is_same_file && !input.is_matched_by_spelling) return input_index;
   }
-  if (clone_pid_ == 0 || exists || *path == '\0') return std::nullopt;
-  const auto link = input_indexes_by_link_.find(path);
-  return link == input_indexes_by_link_.end() ? std::nullopt : std::optional(link->second);
+  return std::nullopt;
 }
 
 // Returns an invalid descriptor if the file is not replaced.
@@ -348,26 +298,11 @@ bool Shim::IsStdoutRedirected() const {
   return GetFileId(STDOUT_FILENO) != FileId{config_.stdout_device, config_.stdout_inode};
 }
 
-void Shim::RecordForkPointPaths() {
-  std::error_code error;
-  working_directory_ = std::filesystem::current_path(error);
-  const std::string command_line = ReadTextFile("/proc/self/cmdline").value_or("");
-  for (const absl::string_view argument : absl::StrSplit(command_line, '\0', absl::SkipEmpty())) {
-    for (const std::string& path : SplitIntoPaths(std::string(argument))) {
-      if (const std::optional<uint32_t> input_index = FindInput(AT_FDCWD, path.c_str())) {
-        input_indexes_by_link_[path] = *input_index;
-        input_indexes_by_link_[GetAbsolutePath(AT_FDCWD, path)] = *input_index;
-      }
-    }
-  }
-}
-
 absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
   LoadUnwinder();
   is_forking_ = true;
-  RecordForkPointPaths();
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());
   FF_RETURN_IF_ERROR(DetachInputPipes());
@@ -392,9 +327,7 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   MarkProcessAsClone();
   auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
   channel_ = channel;
-  FF_ASSIGN_OR_RETURN(const int log_fd, CreateTaskFileLog(working_directory_));
   is_forking_ = false;
-  FF_RETURN_IF_ERROR(channel->AttachFileLog(log_fd));
   FF_RETURN_IF_ERROR(channel->RedirectStandardError());
   on_exit(ReportNoMatch, new NoMatchReport{policy_.no_match_exit_status, getpid(), *channel});
   RedirectSharedSegments(

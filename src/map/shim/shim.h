@@ -4,13 +4,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "flockfork.h"
 #include "map/shim/descriptors.h"
-#include "map/shim/executed_program.h"
 #include "map/shim/guest_mutex.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim_thread.h"
@@ -39,24 +37,17 @@ class Shim {
   // Returns whether `fd` stands for an input whose first read is the fork point.
   bool IsPlaceholder(int fd);
 
-  // Called before a program is executed, with the parameters of DescribeExecutedProgram. Returns
-  // the call to make instead, if any.
-  std::optional<TracerCall> InterceptExecute(const char* file, bool searches_path,
-                                             char* const* arguments, char* const* environment);
+  // Called before a program is executed, with the parameters of LogExecutedProgram.
+  void InterceptExecute(const char* file, bool searches_path, char* const* arguments,
+                        char* const* environment);
 
   // Called before an access other than an open.
   void InterceptAccess(FileAccess access, int directory_fd, const char* path);
   void InterceptMakeDirectory(int directory_fd, const char* path);
 
-  // For stat(2) on a host that lacks the input `path`: returns a sparse file of its size. The
-  // result is invalid for any other path, and outside a task.
-  UniqueFd CreateInputStub(int directory_fd, const char* path) const;
-
   // Called after a lookup of `path` has given ENOENT. Returns the input that it substitutes, if
   // any.
   const ShimInput* InterceptMissingPath(int directory_fd, const char* path);
-
-  bool IsInTask() const { return clone_pid_ != 0 && !is_forking_; }
 
   // Called before a System V shared memory segment is created.
   void InterceptCreateSegment() const;
@@ -80,7 +71,6 @@ class Shim {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsStdoutRedirected() const;
-  void RecordForkPointPaths();
   absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -92,16 +82,13 @@ class Shim {
   const ShimConfig config_;
   bool has_input_argument_ = false;
   bool was_stdout_redirected_at_start_ = false;
-  // These are set at the fork point, and read only in tasks, whose host can lack the paths.
-  std::string working_directory_;
-  std::map<std::string, uint32_t, std::less<>> input_indexes_by_link_;
   // Held during the fork, and for ever in the parent, so that other threads wait for their tasks.
   GuestMutex mutex_;
   bool has_policy_ ABSL_GUARDED_BY(mutex_) = false;
   ProcessPolicy policy_ ABSL_GUARDED_BY(mutex_);
   std::vector<Placeholder> placeholders_ ABSL_GUARDED_BY(mutex_);
   static inline std::atomic<bool> has_placeholders_ = false;
-  // From the fork point until a task's process has its file log.
+  // From the fork point until a task's process is marked as one.
   std::atomic<bool> is_forking_ = false;
   std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
   std::atomic<pid_t> clone_pid_;  // Not 0 in a task's process and in every process that it starts.

@@ -7,7 +7,6 @@
 
 #include "base/next_definition.h"
 #include "map/shim/call_restart.h"
-#include "map/shim/failed_lookup.h"
 #include "map/shim/readable_memory.h"
 #include "map/shim/shim.h"
 #include "map/shim/substitute_lookup.h"
@@ -41,11 +40,6 @@ Word OpenFile(Word directory_argument, Word path_argument, Word flags, Call call
   return fd.has_value() ? *fd : OpenWithRestart(directory_fd, path, call);
 }
 
-Word ReportLookupAt(Word result, Word directory_fd, Word path, Word flags) {
-  return ReportLookup(result, static_cast<int>(directory_fd), ConvertToPath(path),
-                      static_cast<int>(flags));
-}
-
 }  // namespace
 
 Word CallNextSyscall(Word number, Word first, Word second, Word third, Word fourth, Word fifth,
@@ -76,30 +70,13 @@ Word InterposeSyscall(Word number, Word first, Word second, Word third, Word fou
       if (!IsReadableMemory(how, sizeof *how) || (how->resolve & RESOLVE_IN_ROOT) != 0) break;
       return OpenFile(first, second, static_cast<Word>(how->flags), call);
     }
-    case SYS_stat:
-    case SYS_access:
-      return ReportLookupAt(CallWithRestart(call), AT_FDCWD, first, /*flags=*/0);
-    case SYS_lstat:
-      return ReportLookupAt(call(), AT_FDCWD, first, AT_SYMLINK_NOFOLLOW);
-    case SYS_faccessat:
-      return ReportLookupAt(CallWithRestart(call), first, second, /*flags=*/0);
-    case SYS_faccessat2:
-    case SYS_newfstatat:
-      return ReportLookupAt(CallWithRestart(call), first, second, fourth);
     case SYS_statx:
-      return CompleteStat(static_cast<int>(ReportLookupAt(call(), first, second, third)),
-                          static_cast<int>(first), ConvertToPath(second),
+      return CompleteStat(static_cast<int>(call()), static_cast<int>(first), ConvertToPath(second),
                           reinterpret_cast<struct statx*>(fifth));
-    case SYS_chmod:
-    case SYS_fchmodat:
-    case SYS_getdents:
-    case SYS_getdents64:
     case SYS_link:
     case SYS_linkat:
     case SYS_mkdir:
     case SYS_mkdirat:
-    case SYS_readlink:
-    case SYS_readlinkat:
     case SYS_rename:
     case SYS_renameat:
     case SYS_renameat2:
@@ -109,7 +86,6 @@ Word InterposeSyscall(Word number, Word first, Word second, Word third, Word fou
     case SYS_truncate:
     case SYS_unlink:
     case SYS_unlinkat:
-    case SYS_utimensat:
       return CallWithRestart(call);
     default:
       break;

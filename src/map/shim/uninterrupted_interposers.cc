@@ -37,12 +37,8 @@ Word CallWithBlockedSignals(GenericFunction* function, Arguments... arguments) {
     }                                                                                            \
   }
 
-FF_INTERPOSE_UNINTERRUPTED(chmod)
-FF_INTERPOSE_UNINTERRUPTED(fchmodat)
-FF_INTERPOSE_UNINTERRUPTED(futimens)
 FF_INTERPOSE_UNINTERRUPTED(link)
 FF_INTERPOSE_UNINTERRUPTED(linkat)
-FF_INTERPOSE_UNINTERRUPTED(listxattr)
 FF_INTERPOSE_UNINTERRUPTED(mkdtemp)
 FF_INTERPOSE_UNINTERRUPTED(mkostemp)
 FF_INTERPOSE_UNINTERRUPTED(mkostemp64)
@@ -62,8 +58,5 @@ FF_INTERPOSE_UNINTERRUPTED(tmpfile)
 FF_INTERPOSE_UNINTERRUPTED(tmpfile64)
 FF_INTERPOSE_UNINTERRUPTED(truncate)
 FF_INTERPOSE_UNINTERRUPTED(truncate64)
-FF_INTERPOSE_UNINTERRUPTED(utime)
-FF_INTERPOSE_UNINTERRUPTED(utimensat)
-FF_INTERPOSE_UNINTERRUPTED(utimes)
 
 }  // namespace flockfork

@@ -22,16 +22,6 @@ absl::StatusOr<channel_protocol::FileMode> WorkerChannel::ReceiveFileMode() cons
   return mode;
 }
 
-absl::Status WorkerChannel::AttachFileSocket(int socket_fd) {
-  const GuestMutexLock lock(&mutex_);
-  return SendRequest({.operation = Operation::kAttachFileSocket}, {}, socket_fd);
-}
-
-absl::Status WorkerChannel::AttachFileLog(int log_fd) {
-  const GuestMutexLock lock(&mutex_);
-  return SendRequest({.operation = Operation::kAttachFileLog}, {}, log_fd);
-}
-
 absl::Status WorkerChannel::AttachForbiddenOutput(int fd, const absl::Status& error) {
   const GuestMutexLock lock(&mutex_);
   return SendRequest({.operation = Operation::kAttachForbiddenOutput}, std::string(error.message()),

@@ -16,12 +16,6 @@ class WorkerChannel {
   // Call it once.
   absl::StatusOr<channel_protocol::FileMode> ReceiveFileMode() const;
 
-  // Makes the worker the delegate of ff_delegate_file_output.
-  absl::Status AttachFileSocket(int socket_fd);
-
-  // Takes the result of CreateTaskFileLog.
-  absl::Status AttachFileLog(int log_fd);
-
   // Makes the job fail with `error` if the file `fd` is not empty after the task.
   absl::Status AttachForbiddenOutput(int fd, const absl::Status& error);
 

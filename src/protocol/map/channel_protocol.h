@@ -20,10 +20,6 @@ enum class Operation : uint32_t {
   kAttachStatusFile,
   // Carries the read end of the process's standard error, which the worker copies to its own.
   kAttachErrorPipe,
-  // Carries the result of ff_delegate_file_output.
-  kAttachFileSocket,
-  // Carries the task's log of map/resident/file_log_format.h.
-  kAttachFileLog,
   // Carries a file that must stay empty. The text is the error otherwise.
   kAttachForbiddenOutput,
   // The program exits with its no_match_exit_status.

@@ -1,5 +1,5 @@
-// The log in which the shim lists the files that processes use: those of a resident parent before
-// the fork point, and those of a task. It is a sequence of entries, each followed by its text.
+// The log in which the shim lists the files that the processes of a resident parent use before the
+// fork point. It is a sequence of entries, each followed by its text.
 #pragma once
 
 #include <fcntl.h>
@@ -30,22 +30,8 @@ enum class FileAccess : uint32_t {
   kRead,
   kChange,          // The process writes, renames or deletes the file or directory, or may do so.
   kLinkResolution,  // The path has a symbolic link. A zero byte and its canonical form follow it.
-  kDeferredRemoval,
-  kFailedLookup,      // stat(2) or access(2) has not found the path.
-  kListing,           // The process lists the directory, which can be missing.
-  kImportListing,     // Python does so to find a module.
-  kDetachment,        // The file is open for writing at the fork point, so tasks get copies.
-  kFailedLinkLookup,  // lstat(2) has not found the path.
-  kFailedResolution,  // The same, right after lstat(2) of its directory, as in realpath(3).
-  // That of the fork point. It is the first entry of a task. If the host lacks it, version.inode is
-  // the task's descriptor of its substitute.
-  kWorkingDirectory,
+  kDetachment,      // The file is open for writing at the fork point, so tasks get copies.
 };
-
-inline bool IsFailedLookup(FileAccess access) {
-  return access == FileAccess::kFailedLookup || access == FileAccess::kFailedLinkLookup ||
-         access == FileAccess::kFailedResolution;
-}
 
 struct FileLogEntry {
   FileVersion version;  // Just before the access. All 0 unless the path leads to a regular file.
@@ -79,11 +65,6 @@ inline int64_t ReadFileClockNanoseconds() {
   timespec now{};
   clock_gettime(CLOCK_REALTIME_COARSE, &now);
   return ToNanoseconds(now);
-}
-
-// Uses the change time if the file system has no birth times.
-inline int64_t GetBirthTimeNanoseconds(const struct statx& status) {
-  return ToNanoseconds((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime);
 }
 
 // Returns 0 after an error.

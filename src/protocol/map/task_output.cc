@@ -1,17 +1,9 @@
 #include "protocol/map/task_output.h"
 
-#include <nlohmann/json.hpp>
-
 #include "proto/map_task.pb.h"
 #include "protocol/map/message_trailer.h"
 
 namespace flockfork {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileVersion, inode, size_bytes, change_time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryListing, hashes, new_hashes, min_hash, max_hash, inode,
-                                   birth_time_ns, worker_start_time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenedFile, path, version, checksum, is_listed, listing,
-                                   is_link_lookup)
 
 namespace {
 
@@ -51,25 +43,10 @@ proto::TaskResult MakeTaskResult(TaskOutput output) {
   result.set_clone_peak_memory_bytes(output.usage.clone_peak_memory_bytes);
   result.set_has_no_match(output.has_no_match);
   result.set_has_second_pass(output.has_second_pass);
-  result.set_opened_files(EncodeOpenedFiles(output.opened_files));
   return result;
 }
 
 }  // namespace
-
-std::string EncodeOpenedFiles(std::span<const OpenedFile> files) {
-  std::string bytes;
-  nlohmann::json::to_cbor(std::vector(files.begin(), files.end()), bytes);
-  return bytes;
-}
-
-absl::StatusOr<std::vector<OpenedFile>> DecodeOpenedFiles(std::string_view bytes) {
-  try {
-    return nlohmann::json::from_cbor(bytes).get<std::vector<OpenedFile>>();
-  } catch (const std::exception& error) {
-    return absl::DataLossError(absl::StrCat("a list of opened files is malformed: ", error.what()));
-  }
-}
 
 absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
   FF_ASSIGN_OR_RETURN(auto result, TakeTrailer<proto::TaskResult>(bytes));
@@ -86,7 +63,6 @@ absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
   }
   MoveFiles(*result.mutable_files(), output.files);
   MoveFiles(*result.mutable_temporary_files(), output.temporary_files);
-  FF_ASSIGN_OR_RETURN(output.opened_files, DecodeOpenedFiles(result.opened_files()));
   return output;
 }
 

@@ -152,13 +152,15 @@ class MountRestorer {
   absl::Status MountPrivateSource(PlannedMount& entry, UniqueFd& source) {
     proto::Mount& mount = entry.mount;
     if (entry.has_overlay) {
-      FF_ASSIGN_OR_RETURN(const UniqueFd overlay,
-                          MountOverlay(std::move(source), mount.mount_point()));
+      FF_ASSIGN_OR_RETURN(
+          const UniqueFd overlay,
+          MountOverlay(std::move(source), mount.mount_point(), /*is_served=*/false));
       FF_ASSIGN_OR_RETURN(source, CreateBindMount(overlay.Get(), /*is_recursive=*/false));
     }
     if (entry.source != MountSource::kServed) return absl::OkStatus();
     if (!served_root_.IsValid()) {
-      FF_ASSIGN_OR_RETURN(served_root_, MountOverlay(std::move(view_.served_mount), "/"));
+      FF_ASSIGN_OR_RETURN(served_root_,
+                          MountOverlay(std::move(view_.served_mount), "/", /*is_served=*/true));
     }
     const absl::StatusOr<UniqueFd> file =
         OpenWithoutLinks(served_root_.Get(), mount.mount_point(), O_PATH | O_NOFOLLOW);
@@ -172,8 +174,9 @@ class MountRestorer {
     return absl::OkStatus();
   }
 
-  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& path) {
-    FF_ASSIGN_OR_RETURN(UniqueFd overlay, view_.layers.MountOverlay(std::move(lower), path));
+  absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& path, bool is_served) {
+    FF_ASSIGN_OR_RETURN(UniqueFd overlay,
+                        view_.layers.MountOverlay(std::move(lower), path, is_served));
     tree_.AddOverlay(overlay.Get());
     return overlay;
   }

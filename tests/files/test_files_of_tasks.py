@@ -1,0 +1,85 @@
+"""The tasks of `flockfork map` use files that only the parent's host has."""
+
+import sys
+
+import pytest
+from local_pool import wait_until
+
+MAP = ["map", "--clones=2", "--fork-timeout-ms=60000", "--input=reads.fa", "--output=-"]
+OPTIONS = ["--allow-split-dependence"]
+SETUP = """printf '>read\\nACGT\\n' >reads.fa; mkdir -p job index/decoys
+echo ACGT >index/decoys/shard; cp /bin/cat index/helper; echo old >job/earlier"""
+
+
+def format_program(statement):
+    """The program works in the directory job, and runs `statement` in its task."""
+    script = f"import os, sys, time; open(sys.argv[1]).read(); os.chdir('job')\n{statement}"
+    return [sys.executable, "-c", script]
+
+
+@pytest.mark.parametrize("is_resident", [False, True])
+def test_task_gives_the_output_of_a_plain_run(view, is_resident):
+    view.run_script(SETUP)
+    program = format_program(
+        "print(os.path.isdir('../index/decoys'), os.path.isdir('nonexistent/..'), os.getcwd())\n"
+        "script = '../index/helper ../index/d*/*; busybox find ../index | sort; grep -r A ../i*'\n"
+        "print(os.popen(script).read())"
+    )
+    expected_output = view.run_program(*program, "reads.fa").stdout
+    assert expected_output.startswith(f"True False {view.directory}/job\nACGT\n")
+    if not is_resident:
+        assert view.run_flockfork(*MAP, *OPTIONS, "--", *program, "{}").stdout == expected_output
+        return
+    with view.start_flockfork("serve", "reader", "--", *program, "{}") as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n"
+            assert view.run_flockfork(*MAP, *OPTIONS, "--parent=reader").stdout == expected_output
+        finally:
+            parent.terminate()
+
+
+def test_job_of_an_ended_parent_gets_no_file_of_its_own_host(view):
+    view.run_script(SETUP)
+    for host in ("host1", "host2", "host3"):
+        script = f"mkdir -p {view.directory}/job; echo outdated >{view.directory}/job/earlier"
+        view.pool.run_command("local", "exec", host, "--", "sh", "-ec", script)
+    gate_path = view.shared_directory / "ended-parent-gate"
+    gate_path.mkdir()
+    program = format_program(
+        f"os.system('mkdir {gate_path}/waiting')\n"
+        f"while os.path.exists('{gate_path}'): time.sleep(0.02)\n"
+        "print(open('earlier').read(), end='')"
+    )
+    with view.start_flockfork("serve", "ended", "--", *program, "{}") as parent:
+        try:
+            assert parent.stdout.readline() == "ready\n"
+            job = view.start_flockfork(*MAP, *OPTIONS, "--parent=ended")
+            wait_until((gate_path / "waiting").exists)
+        finally:
+            parent.terminate()
+    gate_path.rename(f"{gate_path}-open")
+    stdout, stderr = job.communicate(timeout=120)
+    assert (job.returncode, stdout) == (0, "old\n"), stderr
+
+
+def test_stray_write_to_a_served_path_fails_the_job(view):
+    view.run_script(SETUP)
+    program = format_program("open('stray', 'w')")
+    result = view.run_flockfork(*MAP, *OPTIONS, "--", *program, "{}", check=False)
+    assert result.returncode == 1 and "job/stray, where the clones' output" in result.stderr
+
+
+def test_write_to_a_path_of_the_host_is_not_collected(view):
+    view.run_script(SETUP)
+    program = format_program("open('/run/flockfork-stray', 'w')")
+    options = [*OPTIONS, "--collect-directory=parts"]
+    result = view.run_flockfork(*MAP, *options, "--", *program, "{}", check=False)
+    assert result.returncode == 1 and "belongs to the clone's host" in result.stderr
+
+
+def test_static_helper_uses_and_deletes_collected_files(view):
+    view.run_script(SETUP)
+    script = "cp /bin/cat copy; busybox rm earlier; >listing; busybox ls | ./copy >listing; rm copy"
+    program = format_program(f"assert os.system('{script}') == 0")
+    view.run_flockfork(*MAP, *OPTIONS, "--collect-directory=parts", "--", *program, "{}")
+    assert view.run_script("ls job; ls parts/*; cat parts/*/*") == "listing\ncopy\nlisting\n"
