@@ -1,7 +1,7 @@
 flockfork_list_sources(command_sources test_sources EXCLUDE shim)
 flockfork_add_library(map SOURCES ${command_sources} LIBRARIES ff_client ff_genomics ff_guest_calls ff_jobs)
 
-file(GLOB shim_sources CONFIGURE_DEPENDS shim/*.cc)
+file(GLOB_RECURSE shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources} executable_file.cc)
 # A process has one library for each soname, so a shared library of the shim would replace the
 # program's. The archives precede the shared libraries, which --as-needed then omits.

@@ -3,9 +3,9 @@
 #include <pthread.h>
 
 #include "cluster/coordinator/coordinator.h"
-#include "cluster/coordinator/memory_servers.h"
 #include "cluster/coordinator/pool_coordinator_io.h"
 #include "cluster/coordinator/takeover_monitor.h"
+#include "cluster/member/memory_servers.h"
 #include "cluster/placement/live_placement.h"
 #include "config/daemon_config.h"
 #include "store/host_directory.h"

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
-#include "cluster/launch/clone_provisioner.h"
-#include "cluster/launch/parent_history.h"
 #include "cluster/member/member_rules.h"
 #include "cluster/member/task_outcome_check.h"
+#include "cluster/placement/parent_history.h"
+#include "cluster/provisioning/clone_provisioner.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 #include "store/fork_store.h"

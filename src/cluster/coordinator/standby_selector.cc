@@ -4,8 +4,8 @@
 #include <array>
 
 #include "base/status.h"
-#include "cluster/coordinator/memory_servers.h"
 #include "cluster/fork_image.h"
+#include "cluster/member/memory_servers.h"
 
 namespace flockfork {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/coordinator/memory_servers.h"
+#include "cluster/member/memory_servers.h"
 
 namespace flockfork {
 namespace {

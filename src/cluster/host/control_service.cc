@@ -3,7 +3,7 @@
 #include "base/status.h"
 #include "cluster/control/call_tree.h"
 #include "cluster/host/release_markers.h"
-#include "cluster/launch/host_selector.h"
+#include "cluster/provisioning/host_selector.h"
 #include "protocol/release_marker.h"
 #include "results/unlisted_results.h"
 #include "rpc/status.h"

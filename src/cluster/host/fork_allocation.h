@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "cluster/host/admission.h"
+#include "cluster/resources/admission.h"
 
 namespace flockfork {
 

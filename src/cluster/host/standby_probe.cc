@@ -1,7 +1,7 @@
 #include "cluster/host/standby_probe.h"
 
 #include "cluster/control/control_client.h"
-#include "cluster/coordinator/memory_servers.h"
+#include "cluster/member/memory_servers.h"
 #include "config/daemon_config.h"
 #include "store/host_directory.h"
 #include "store/host_registry.h"

@@ -1,7 +1,7 @@
 #include "cluster/host/standby_role.h"
 
 #include "base/status.h"
-#include "cluster/coordinator/memory_servers.h"
+#include "cluster/member/memory_servers.h"
 #include "files/generation_files.h"
 #include "store/fork_store.h"
 

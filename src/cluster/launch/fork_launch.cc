@@ -6,12 +6,12 @@
 #include "base/status.h"
 #include "base/thread_start.h"
 #include "cluster/guest_error.h"
-#include "cluster/launch/clone_provisioner.h"
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/grant_waiter.h"
 #include "cluster/launch/launch_record_writer.h"
 #include "cluster/launch/monitored_page_source.h"
 #include "cluster/launch/task_source_probe.h"
+#include "cluster/provisioning/clone_provisioner.h"
 #include "config/daemon_config.h"
 #include "metrics/metrics.h"
 

@@ -6,7 +6,7 @@
 #include "checkpoint/threads/parent_pause.h"
 #include "cluster/guest_error.h"
 #include "cluster/launch/nested_capture.h"
-#include "cluster/launch/parent_history.h"
+#include "cluster/placement/parent_history.h"
 #include "config/daemon_config.h"
 
 namespace flockfork {

@@ -5,7 +5,7 @@
 #include "cluster/container_id.h"
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/guest_capture.h"
-#include "cluster/launch/parent_history.h"
+#include "cluster/placement/parent_history.h"
 #include "cluster/placement/placement.h"
 #include "process/platform.h"
 

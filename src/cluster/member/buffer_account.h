@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/condition_variable.h"
-#include "cluster/host/admission.h"
 #include "cluster/member/wait_limit.h"
+#include "cluster/resources/admission.h"
 
 namespace flockfork {
 

@@ -1,7 +1,7 @@
 #include "cluster/placement/live_placement.h"
 
 #include "base/status.h"
-#include "cluster/launch/parent_history.h"
+#include "cluster/placement/parent_history.h"
 #include "store/fork_store.h"
 #include "store/host_directory.h"
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "cluster/coordinator/memory_servers.h"
 #include "cluster/member/member_rules.h"
+#include "cluster/member/memory_servers.h"
 #include "cluster/placement/live_placement.h"
 
 namespace flockfork {

@@ -6,8 +6,8 @@
 
 #include <map>
 
-#include "map/shim/call_restart.h"
-#include "map/shim/guest_mutex.h"
+#include "map/shim/runtime/call_restart.h"
+#include "map/shim/runtime/guest_mutex.h"
 #include "map/shim/shim.h"
 #include "protocol/view_inode.h"
 

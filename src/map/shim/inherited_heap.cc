@@ -7,7 +7,7 @@
 
 #include "base/next_definition.h"
 #include "base/page.h"
-#include "map/shim/private_heap.h"
+#include "map/shim/runtime/private_heap.h"
 
 namespace flockfork {
 namespace {

@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "base/time.h"
-#include "map/shim/clone_marker.h"
 #include "map/shim/descriptors.h"
-#include "map/shim/private_heap.h"
+#include "map/shim/runtime/clone_marker.h"
+#include "map/shim/runtime/private_heap.h"
 #include "protocol/map/inherited_path.h"
 
 namespace flockfork {

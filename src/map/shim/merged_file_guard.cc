@@ -8,7 +8,7 @@
 #include <atomic>
 
 #include "map/shim/descriptors.h"
-#include "map/shim/guest_mutex.h"
+#include "map/shim/runtime/guest_mutex.h"
 
 namespace flockfork {
 namespace {

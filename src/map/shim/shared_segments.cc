@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "base/time.h"
-#include "map/shim/readable_memory.h"
+#include "map/shim/runtime/readable_memory.h"
+#include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
-#include "map/shim/symbol_export.h"
 #include "system/procfs.h"
 
 namespace flockfork {

@@ -9,9 +9,9 @@
 
 #include "flockfork.h"
 #include "map/shim/descriptors.h"
-#include "map/shim/guest_mutex.h"
-#include "map/shim/readable_memory.h"
-#include "map/shim/shim_thread.h"
+#include "map/shim/runtime/guest_mutex.h"
+#include "map/shim/runtime/readable_memory.h"
+#include "map/shim/runtime/shim_thread.h"
 #include "map/shim/worker_channel.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/file_log_format.h"

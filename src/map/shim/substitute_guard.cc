@@ -9,7 +9,7 @@
 
 #include "map/shim/descriptors.h"
 #include "map/shim/loaded_file_log.h"
-#include "map/shim/private_heap.h"
+#include "map/shim/runtime/private_heap.h"
 #include "protocol/map/substitute_errors.h"
 #include "system/temporary_directories.h"
 

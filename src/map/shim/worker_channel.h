@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "map/shim/descriptors.h"
-#include "map/shim/guest_mutex.h"
+#include "map/shim/runtime/guest_mutex.h"
 #include "protocol/map/channel_protocol.h"
 
 namespace flockfork {

@@ -13,8 +13,8 @@
 #include "memory/image_mapping.h"
 #include "paging/cache/image_digests.h"
 #include "paging/cache/image_file.h"
+#include "paging/cache/image_index.h"
 #include "paging/cache/mapped_extents.h"
-#include "paging/image/image_index.h"
 #include "paging/options.h"
 #include "paging/page_runs.h"
 

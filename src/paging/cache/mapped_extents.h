@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "memory/page_set.h"
-#include "paging/fault/region_table.h"
-#include "paging/image/image_index.h"
+#include "paging/cache/image_index.h"
+#include "paging/cache/region_table.h"
 
 namespace flockfork {
 

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "paging/cache/host_image.h"
-#include "paging/fault/region_table.h"
+#include "paging/cache/region_table.h"
 #include "paging/fault/userfaultfd.h"
 
 namespace flockfork {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "paging/fault/region_table.h"
+#include "paging/cache/region_table.h"
 #include "paging/fault/shrinking_moves.h"
 #include "proto/image.pb.h"
 

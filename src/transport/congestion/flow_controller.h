@@ -12,8 +12,8 @@
 #include "transport/congestion/delay_budgets.h"
 #include "transport/congestion/member_progress.h"
 #include "transport/congestion/rate_controller.h"
+#include "transport/congestion/stream_log.h"
 #include "transport/peer_group.h"
-#include "transport/sender/stream_log.h"
 
 namespace flockfork {
 

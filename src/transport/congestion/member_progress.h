@@ -6,7 +6,7 @@
 
 #include "proto/transport.pb.h"
 #include "transport/congestion/link_usage.h"
-#include "transport/sender/stream_log.h"
+#include "transport/congestion/stream_log.h"
 
 namespace flockfork {
 

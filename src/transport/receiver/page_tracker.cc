@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "transport/congestion/stream_log.h"
 #include "transport/sender/prefetch_policy.h"
-#include "transport/sender/stream_log.h"
 
 namespace flockfork {
 namespace {

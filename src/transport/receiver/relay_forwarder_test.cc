@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "transport/sender/stream_log.h"
+#include "transport/congestion/stream_log.h"
 #include "transport/testing/recording_peer_io.h"
 
 namespace flockfork {

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "transport/sender/stream_log.h"
+#include "transport/congestion/stream_log.h"
 #include "transport/testing/recording_peer_io.h"
 
 namespace flockfork {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "transport/sender/stream_log.h"
+#include "transport/congestion/stream_log.h"
 
 namespace flockfork {
 

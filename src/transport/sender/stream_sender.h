@@ -3,10 +3,10 @@
 #include <optional>
 
 #include "transport/congestion/flow_controller.h"
+#include "transport/congestion/stream_log.h"
 #include "transport/congestion/uplink_monitor.h"
 #include "transport/sender/frame_pipeline.h"
 #include "transport/sender/repair_queue.h"
-#include "transport/sender/stream_log.h"
 #include "transport/timing.h"
 
 namespace flockfork {

@@ -9,8 +9,8 @@
 #include "cluster/cluster_context.h"
 #include "cluster/control/call_tree.h"
 #include "cluster/fork_image.h"
-#include "cluster/launch/host_selector.h"
 #include "cluster/placement/live_placement.h"
+#include "cluster/provisioning/host_selector.h"
 #include "cluster/queue/queue_request.h"
 
 namespace flockfork {

@@ -5,9 +5,9 @@
 #include <cstdarg>
 
 #include "base/next_definition.h"
-#include "map/shim/readable_memory.h"
+#include "map/shim/runtime/readable_memory.h"
+#include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
-#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 

@@ -6,11 +6,11 @@
 #include <string_view>
 
 #include "base/next_definition.h"
-#include "map/shim/call_restart.h"
-#include "map/shim/readable_memory.h"
+#include "map/shim/interposers/substitute_lookup.h"
+#include "map/shim/runtime/call_restart.h"
+#include "map/shim/runtime/readable_memory.h"
+#include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
-#include "map/shim/substitute_lookup.h"
-#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 

@@ -1,4 +1,4 @@
-#include "map/shim/unwinder.h"
+#include "map/shim/runtime/unwinder.h"
 
 #include <dlfcn.h>
 #include <execinfo.h>

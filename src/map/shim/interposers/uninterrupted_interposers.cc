@@ -1,4 +1,4 @@
-// The further libc functions that map/shim/call_restart.h concerns. Some cannot be repeated, and
+// The further libc functions that runtime/call_restart.h concerns. Some cannot be repeated, and
 // none waits for another process, so a task blocks its signals during them.
 #include <pthread.h>
 
@@ -6,8 +6,8 @@
 #include <cstdint>
 
 #include "base/next_definition.h"
-#include "map/shim/clone_marker.h"
-#include "map/shim/symbol_export.h"
+#include "map/shim/runtime/clone_marker.h"
+#include "map/shim/runtime/symbol_export.h"
 
 namespace flockfork {
 

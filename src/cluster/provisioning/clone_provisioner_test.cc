@@ -1,4 +1,4 @@
-#include "cluster/launch/clone_provisioner.h"
+#include "cluster/provisioning/clone_provisioner.h"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include "base/next_definition.h"
+#include "map/shim/interposers/substitute_lookup.h"
+#include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
-#include "map/shim/substitute_lookup.h"
-#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 

@@ -1,4 +1,4 @@
-#include "map/shim/readable_memory.h"
+#include "map/shim/runtime/readable_memory.h"
 
 #include <sys/syscall.h>
 #include <unistd.h>

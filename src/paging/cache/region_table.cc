@@ -1,4 +1,4 @@
-#include "paging/fault/region_table.h"
+#include "paging/cache/region_table.h"
 
 #include <algorithm>
 

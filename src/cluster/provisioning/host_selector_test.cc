@@ -1,4 +1,4 @@
-#include "cluster/launch/host_selector.h"
+#include "cluster/provisioning/host_selector.h"
 
 #include <gmock/gmock.h>
 

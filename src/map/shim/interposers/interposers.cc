@@ -7,11 +7,11 @@
 #include <cstdio>
 #include <string_view>
 
-#include "map/shim/call_restart.h"
-#include "map/shim/readable_memory.h"
+#include "map/shim/runtime/call_restart.h"
+#include "map/shim/runtime/readable_memory.h"
+#include "map/shim/runtime/shim_thread.h"
+#include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
-#include "map/shim/shim_thread.h"
-#include "map/shim/symbol_export.h"
 
 namespace flockfork {
 

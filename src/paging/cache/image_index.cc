@@ -1,4 +1,4 @@
-#include "paging/image/image_index.h"
+#include "paging/cache/image_index.h"
 
 #include <utility>
 

@@ -1,4 +1,4 @@
-#include "cluster/launch/parent_history.h"
+#include "cluster/placement/parent_history.h"
 
 #include <gmock/gmock.h>
 

@@ -7,7 +7,7 @@
 #include <cerrno>
 #include <type_traits>
 
-#include "map/shim/clone_marker.h"
+#include "map/shim/runtime/clone_marker.h"
 
 namespace flockfork {
 

@@ -1,4 +1,4 @@
-#include "cluster/host/admission.h"
+#include "cluster/resources/admission.h"
 
 #include <absl/strings/str_format.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/launch/clone_provisioner.h"
+#include "cluster/provisioning/clone_provisioner.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,8 +7,8 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "cluster/launch/parent_history.h"
 #include "cluster/placement/delay_scheduling.h"
+#include "cluster/placement/parent_history.h"
 #include "config/daemon_config.h"
 #include "paging/image/resume_pages.h"
 #include "store/fork_store.h"

@@ -1,4 +1,4 @@
-#include "transport/sender/stream_log.h"
+#include "transport/congestion/stream_log.h"
 
 #include <algorithm>
 #include <limits>

@@ -1,4 +1,4 @@
-#include "map/shim/private_heap.h"
+#include "map/shim/runtime/private_heap.h"
 
 #include <algorithm>
 #include <array>
