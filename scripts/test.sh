@@ -15,7 +15,7 @@ readonly FUZZ_SECONDS=10
 # runs a pool of several daemons. Root must leave no cache files in the user's checkout. Tests
 # interrupt programs, which would inherit an ignored SIGINT if this script ran in the background.
 readonly PYTEST_COMMAND=(env --default-signal PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
-  -m pytest -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 4)) --durations 10)
+  -m pytest -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 2)) --durations 10)
 readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
   tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
@@ -55,7 +55,8 @@ run_unit_tests() {
 start_background_job() {
   rm -f "build/$1.passed"
   : >"build/$1.log"
-  env --default-signal=INT "${@:2}" &>"build/$1.log" && touch "build/$1.passed" &
+  local TIMEFORMAT="--- $1: the background job took %0R s, %0U s of user and %0S s of system time"
+  { time env --default-signal=INT "${@:2}"; } &>"build/$1.log" && touch "build/$1.passed" &
   background_pids[$1]=$!
 }
 
@@ -100,8 +101,9 @@ run_threads_stage() {
 
 run_emulated_stage() {
   local exit_status=0
-  scripts/emulator/run-tests.sh short || exit_status=$?
-  wait_for_background_job emulated
+  wait_for_background_job emulated-short || exit_status=$?
+  scripts/emulator/run-tests.sh parallel || exit_status=$?
+  wait_for_background_job emulated-long
   return "$exit_status"
 }
 
@@ -129,7 +131,10 @@ for stage in "${stages[@]}"; do
     sanitize | fuzz | threads)
       start_background_job "$stage" "${BATCH_COMMAND[@]}" scripts/build-instrumented.sh "$stage"
       ;;
-    emulated) start_background_job emulated scripts/emulator/run-tests.sh long ;;
+    emulated)
+      start_background_job emulated-long scripts/emulator/run-tests.sh long
+      start_background_job emulated-short "${BATCH_COMMAND[@]}" scripts/emulator/run-tests.sh short
+      ;;
   esac
 done
 

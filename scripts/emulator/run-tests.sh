@@ -2,10 +2,11 @@
 # The emulated stage: runs the tests that depend on the kernel on Debian's own, with swap space,
 # once for each mode of transparent huge pages. Needs a finished build.
 #
-# Usage: scripts/emulator/run-tests.sh long|short [MODE...]
+# Usage: scripts/emulator/run-tests.sh long|short|parallel [MODE...]
 #
-# The long tests occupy a few cores for minutes each, and the short ones all cores. The default modes
-# are always and madvise. Each emulator's output is kept in build/emulated.
+# The long tests occupy a few cores for minutes each, and the short ones all cores. The clock of both
+# counts instructions, whereas the parallel tests need idle cores. The default modes are always and
+# madvise. Each emulator's output is kept in build/emulated.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 source scripts/job-count.sh
@@ -15,8 +16,8 @@ readonly PYTEST=(/usr/bin/python3 -B -m pytest -p no:cacheprovider -p no:xdist)
 readonly EMULATOR_MEMORY_KIB=3000000
 readonly LOG_DIRECTORY=build/emulated/${1-}
 
-if [[ ${1-} != long && ${1-} != short ]]; then
-  echo "usage: $0 long|short [MODE...]" >&2
+if [[ ${1-} != long && ${1-} != short && ${1-} != parallel ]]; then
+  echo "usage: $0 long|short|parallel [MODE...]" >&2
   exit 2
 fi
 huge_page_modes=("${@:2}")
@@ -83,6 +84,10 @@ start_short_tests() {
       start_job "$mode" "shard$shard_number" "${PYTEST[@]}" --verbose --durations 5 "${shard_ids[@]}"
     done
   done
+}
+
+start_parallel_tests() {
+  local test_ids shard_ids
   test_ids=$(list_tests emulated_parallel)
   mapfile -t shard_ids <<<"$test_ids"
   local core_count=$((FLOCKFORK_JOB_COUNT < 4 ? FLOCKFORK_JOB_COUNT : 4))
