@@ -45,8 +45,9 @@ trap 'rm -rf "$database_directory"' EXIT
 sed 's/ -include [^ ]*cmake_pch\.hxx//' "$build_directory/compile_commands.json" \
   >"$database_directory/compile_commands.json" || failed_linters+=(compile_commands.json)
 # Code under experiments/ is not part of the build, so it has no compilation command.
+# Version 22 does not match the checks against system headers, which halves its time.
 run_linter clang-tidy --max-args=1 --max-procs="$FLOCKFORK_JOB_COUNT" \
-  clang-tidy -p "$database_directory" --quiet --extra-arg=-fno-caret-diagnostics \
+  clang-tidy-22 -p "$database_directory" --quiet --extra-arg=-fno-caret-diagnostics \
   < <(list_files '.*\.(c|cc)' | grep -Ev '^(\./)?experiments/')
 
 if ((${#failed_linters[@]} > 0)); then
