@@ -3,19 +3,20 @@
 #
 # Usage: scripts/test.sh [STAGE...]
 #
-# The stages are unit, pool, lint, sanitize, fuzz, threads and emulated; the default is all of them.
+# The stages are unit, pool, sanitize, threads, fuzz, emulated and lint; the default is all of them.
 # Every selected stage runs even if an earlier one fails. The tests need root, and use sudo otherwise.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/job-count.sh
 
-readonly ALL_STAGES=(unit pool lint sanitize fuzz threads emulated)
+readonly ALL_STAGES=(unit pool sanitize threads fuzz emulated lint)
 readonly FUZZ_SECONDS=10
 # Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
 # runs a pool of several daemons. Root must leave no cache files in the user's checkout. Tests
 # interrupt programs, which would inherit an ignored SIGINT if this script ran in the background.
 readonly PYTEST_COMMAND=(env --default-signal PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
   -m pytest -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 2)) --durations 10)
+readonly CTEST_COMMAND=(ctest --timeout 900 --output-on-failure --no-tests=error)
 readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
   tests/pool/test_failover.py::test_fork_survives_two_successive_memory_servers
@@ -44,20 +45,30 @@ run_as_root() {
   return "$exit_status"
 }
 
-# Runs the tests of build directory $1. Further arguments are a command that wraps CTest.
+# Runs the tests of build directory $1 except those that match $2. Further arguments are a command
+# that wraps CTest.
 run_unit_tests() {
-  run_as_root "$1" "${@:2}" ctest --test-dir "$1" --parallel "$FLOCKFORK_JOB_COUNT" --timeout 900 \
-    --output-on-failure --no-tests=error
+  run_as_root "$1" "${@:3}" "${CTEST_COMMAND[@]}" --test-dir "$1" --exclude-regex "$2" \
+    --parallel "$FLOCKFORK_JOB_COUNT"
 }
 
-# Starts the part of stage $1 that only computes, on the cores that the tests of earlier stages leave
-# idle.
+# Starts job $1, a part of a stage that does not depend on the real clock, once job $2 (if not empty)
+# has ended. The remaining arguments are its command.
 start_background_job() {
+  local TIMEFORMAT="--- $1: the background job took %0R s, %0U s of user and %0S s of system time"
   rm -f "build/$1.passed"
   : >"build/$1.log"
-  local TIMEFORMAT="--- $1: the background job took %0R s, %0U s of user and %0S s of system time"
-  { time env --default-signal=INT "${@:2}"; } &>"build/$1.log" && touch "build/$1.passed" &
+  {
+    [[ -z $2 ]] || tail --follow --pid="${background_pids[$2]}" /dev/null
+    time env --default-signal=INT "${@:3}"
+  } &>"build/$1.log" && touch "build/$1.passed" &
   background_pids[$1]=$!
+}
+
+# Jobs that use all cores run one at a time, on the cores that the tests leave idle.
+enqueue_batch_job() {
+  start_background_job "$1" "$last_batch_job" chrt --idle 0 "${@:2}"
+  last_batch_job=$1
 }
 
 # A stage is a subshell, so it cannot use `wait`.
@@ -68,12 +79,14 @@ wait_for_background_job() {
 
 run_lint_stage() { wait_for_background_job lint; }
 
-run_unit_stage() { run_unit_tests build; }
+run_unit_stage() { run_unit_tests build '^$'; }
 
 run_sanitize_stage() {
   wait_for_background_job sanitize
-  run_unit_tests build-sanitize
+  run_unit_tests build-sanitize ^simulator
 }
+
+run_simulator_stage() { wait_for_background_job simulator; }
 
 run_fuzz_stage() {
   wait_for_background_job fuzz
@@ -94,15 +107,15 @@ run_pool_stage() { run_as_root build "${PYTEST_COMMAND[@]}"; }
 
 run_threads_stage() {
   wait_for_background_job threads
-  run_unit_tests build-threads scripts/thread-sanitizer/run.sh
+  run_unit_tests build-threads '^$' scripts/thread-sanitizer/run.sh
   run_as_root build-threads scripts/thread-sanitizer/run.sh "${PYTEST_COMMAND[@]}" \
     "${THREAD_SANITIZER_POOL_TESTS[@]}"
 }
 
 run_emulated_stage() {
   local exit_status=0
-  wait_for_background_job emulated-short || exit_status=$?
   scripts/emulator/run-tests.sh parallel || exit_status=$?
+  wait_for_background_job emulated-short || exit_status=$?
   wait_for_background_job emulated-long
   return "$exit_status"
 }
@@ -122,18 +135,22 @@ echo "=== build: started at $SECONDS s"
 scripts/build.sh all
 echo "=== build: passed at $SECONDS s"
 
-# Jobs that use all cores run one at a time, and yield to the tests.
-readonly BATCH_COMMAND=(chrt --idle 0 flock build/background-job.lock)
 declare -A background_pids
+last_batch_job=""
 for stage in "${stages[@]}"; do
   case $stage in
-    lint) start_background_job lint "${BATCH_COMMAND[@]}" scripts/lint.sh ;;
-    sanitize | fuzz | threads)
-      start_background_job "$stage" "${BATCH_COMMAND[@]}" scripts/build-instrumented.sh "$stage"
+    lint) enqueue_batch_job lint scripts/lint.sh ;;
+    fuzz | threads) enqueue_batch_job "$stage" scripts/build-instrumented.sh "$stage" ;;
+    sanitize)
+      enqueue_batch_job sanitize scripts/build-instrumented.sh sanitize
+      # The simulator's tests take minutes under sanitizers, so their result is reported last.
+      start_background_job simulator sanitize nice "${CTEST_COMMAND[@]}" \
+        --test-dir build-sanitize/tests/simulator --parallel $(((FLOCKFORK_JOB_COUNT + 3) / 4))
+      stages+=(simulator)
       ;;
     emulated)
-      start_background_job emulated-long scripts/emulator/run-tests.sh long
-      start_background_job emulated-short "${BATCH_COMMAND[@]}" scripts/emulator/run-tests.sh short
+      start_background_job emulated-long "" scripts/emulator/run-tests.sh long
+      enqueue_batch_job emulated-short scripts/emulator/run-tests.sh short
       ;;
   esac
 done
