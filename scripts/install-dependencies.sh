@@ -16,7 +16,7 @@ build_packages=(
 )
 runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables samtools util-linux)
 test_packages=(
-  clang clang-format clang-tidy clang-tidy-22 flake8 libclang-rt-14-dev mypy shellcheck
+  clang clang-format clang-tidy-22 flake8 libclang-rt-14-dev libclang-rt-22-dev mypy shellcheck
   python3-mappy python3-matplotlib python3-numpy python3-pytest python3-pytest-xdist python3-venv
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
