@@ -15,9 +15,9 @@ whose process exits, before the search. Failing on every huge page over a discar
 the kernel refuses raises the same event and leaves the page. `journal/foreign-collapse.md` says why the kernel cannot
 be made to refuse.
 
-**Test.** `tests/state/foreign_collapse.c`. It failed on the old code.
+**Test.** `tests/state/memory/foreign_collapse.c`. It failed on the old code.
 
-`foreign_collapse_is_missed_after_write.sh` shows the remainder. The write removes the huge page's entry without an
+The remainder, a later write to the block, is a stated limit. The write removes the huge page's entry without an
 event, and `thp_file_mapped` does not say which process has mapped one, so no later search can find a trace.
 
 **Attempt at prevention.** The kernel does not collapse a block that maps another page, so a build put a zero page into

@@ -9,12 +9,12 @@ Found by a model that read the code.
 **Fix.** Memory objects now use the growing copy of volatile files. Refusing a new size would refuse a parent whose
 child appends to a temporary file.
 
-Open: bytes that another process changes and changes back can pass for stable
-(`shared_memory_that_changes_back_is_torn.sh`). More passes would lower the probability, and refuse parents with a
+A stated limit: bytes that another process changes and changes back can pass for stable
+(see `docs/guarantees.md`). More passes would lower the probability, and refuse parents with a
 progress counter. Stopping the writers is impossible in general, and no kernel interface write-protects a file for all
 its mappings.
 
-**Test.** `tests/state/growing_memfd.c`. It failed on the old code.
+**Test.** `tests/state/files/growing_memfd.c`. It failed on the old code.
 
 **Attempt for bytes that change back.** A build confirmed each copy up to 16 times: for 5 ms, and for 50 us where pages had
 changed. The script still got a torn copy within its 15 s, so the change was dropped.

@@ -6,10 +6,12 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 
 #include "memory/image_mapping.h"
 #include "process/guard_advice.h"
+#include "restore/sealed_pages.h"
 
 namespace flockfork {
 namespace {
@@ -55,13 +57,17 @@ auto MakeInstructions(bool maps_image) {
 
 bool NeedsCollapseFilter(const ImageMapping& image) {
   static const bool kHasGuardRegions = madvise(nullptr, 0, kAdviceGuardInstall) == 0;
-  return kHasGuardRegions || !image.ranges.empty();
+  return kHasGuardRegions || !HasMseal() || !image.ranges.empty();
 }
 
 void AddCollapseFilter(const ImageMapping& image, Restorer& restorer) {
-  const auto instructions = MakeInstructions(/*maps_image=*/!image.ranges.empty());
-  const sock_fprog filter{instructions.size(),
-                          reinterpret_cast<sock_filter*>(restorer.PushValue(instructions))};
+  std::vector<sock_filter> instructions = MakeSealInstructions();
+  std::ranges::copy(MakeInstructions(/*maps_image=*/!image.ranges.empty()),
+                    std::back_inserter(instructions));
+  const uint64_t address = restorer.PushBytes({reinterpret_cast<const char*>(instructions.data()),
+                                               instructions.size() * sizeof(sock_filter)});
+  const sock_fprog filter{static_cast<uint16_t>(instructions.size()),
+                          reinterpret_cast<sock_filter*>(address)};
   restorer.GetProgram().AddCall("seccomp", SYS_seccomp, SECCOMP_SET_MODE_FILTER,
                                 SECCOMP_FILTER_FLAG_SPEC_ALLOW, restorer.PushValue(filter));
 }

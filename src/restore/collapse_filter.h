@@ -12,6 +12,8 @@ namespace flockfork {
 //
 // MADV_GUARD_INSTALL discards pages without a userfaultfd event. With or without an image, it fails
 // with EINVAL unless it comes from libflockfork, which reports the discard.
+//
+// The filter starts with the instructions of MakeSealInstructions.
 void AddCollapseFilter(const ImageMapping& image, Restorer& restorer);
 
 // Whether that filter has an effect on this host.

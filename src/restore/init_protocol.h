@@ -14,8 +14,7 @@
 namespace flockfork::init_protocol {
 
 inline constexpr int kSocketFd = 0;
-// CloneUserfaultfds::reference_ring, in init and in the new process. Init keeps it open, because
-// before Linux 6.10 a guest can remove its mapping.
+// CloneUserfaultfds::reference_ring, in init and in the new process. Init keeps it open.
 inline constexpr int kReferenceRingFd = 1;
 // Only in init, which never reads it. Its receive queue holds each FuseReferences::device.
 inline constexpr int kFuseSocketFd = 2;

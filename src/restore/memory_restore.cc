@@ -1,7 +1,6 @@
 #include "restore/memory_restore.h"
 
 #include <fcntl.h>
-#include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -17,6 +16,7 @@
 #include "restore/collapse_filter.h"
 #include "restore/image_restore.h"
 #include "restore/init_protocol.h"
+#include "restore/sealed_pages.h"
 
 namespace flockfork {
 namespace {
@@ -143,35 +143,13 @@ absl::Status RegisterMemory(const UniqueFd& userfaultfd, const proto::Descriptor
   return register_ranges(other_ranges, UFFDIO_REGISTER_MODE_MISSING);
 }
 
-// Returns the address of an inaccessible mapping of the clone's descriptor `number`. From
-// Linux 6.10 on it is sealed, so that the guest cannot remove it by accident.
-absl::StatusOr<uint64_t> MapSealedPages(int number, uint64_t size_bytes, Restorer& restorer) {
-  restorer.GetProgram().AddCall("mmap", SYS_mmap, 0, size_bytes, PROT_NONE, MAP_SHARED, number, 0);
-  FF_ASSIGN_OR_RETURN(const int64_t address, restorer.Run());
-  restorer.GetProgram().AddOptionalCall(kSyscallMseal, address, size_bytes, 0);
-  return address;
-}
-
-// The clone inherits the ring, because one cannot be sent through a socket.
-absl::StatusOr<UniqueFd> TakeReferenceRing(Restorer& restorer, FdTable& fd_table) {
-  const int number = init_protocol::kReferenceRingFd;
-  FF_RETURN_IF_ERROR(MapSealedPages(number, kPageSize, restorer).status());
-  // Where the mapping cannot be sealed, the leader thread holds the ring until it exits.
-  if (syscall(kSyscallMseal, 0, 0, 0) != 0) {
-    const io_uring_rsrc_update update{.offset = UINT32_MAX, .data = number};
-    restorer.GetProgram().AddCall("IORING_REGISTER_RING_FDS", SYS_io_uring_register, number,
-                                  IORING_REGISTER_RING_FDS, restorer.PushValue(update), 1);
-  }
-  return fd_table.TakeFile(number);
-}
-
 absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, FdTable& fd_table) {
   const int memory_number = AddUserfaultfdCall(restorer, fd_table);
   const int barrier_number = AddUserfaultfdCall(restorer, fd_table);
   restorer.GetProgram().AddCall("memfd_create", SYS_memfd_create,
                                 restorer.PushString(kForkBarrierFileName), 0);
   const int number = fd_table.AllocateNumber();
-  FF_ASSIGN_OR_RETURN(const uint64_t address, MapSealedPages(number, 2 * kPageSize, restorer));
+  FF_ASSIGN_OR_RETURN(const uint64_t address, MapForkBarrier(number, restorer));
   fd_table.CloseNumber(number);
   CloneUserfaultfds fds;
   FF_ASSIGN_OR_RETURN(fds.memory,
@@ -180,7 +158,8 @@ absl::StatusOr<CloneUserfaultfds> CreateCloneUserfaultfds(Restorer& restorer, Fd
                       TakeUserfaultfd(barrier_number, UFFD_FEATURE_EVENT_FORK, fd_table));
   FF_RETURN_IF_ERROR(RegisterRange(fds.memory, {address, kPageSize}));
   FF_RETURN_IF_ERROR(RegisterRange(fds.fork_barrier, {address + kPageSize, kPageSize}));
-  FF_ASSIGN_OR_RETURN(fds.reference_ring, TakeReferenceRing(restorer, fd_table));
+  // The clone inherits the ring, because one cannot be sent through a socket.
+  FF_ASSIGN_OR_RETURN(fds.reference_ring, fd_table.TakeFile(init_protocol::kReferenceRingFd));
   return fds;
 }
 
@@ -203,6 +182,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
                                                 FdTable& fd_table) {
   ReplaceRdtscpInVdso(restorer);
   FF_RETURN_IF_ERROR(ClearAddressSpace(descriptor, restorer));
+  if (!HasMseal()) FF_RETURN_IF_ERROR(MapReferenceRing(descriptor, restorer));
   SyscallProgram& program = restorer.GetProgram();
   // Memory files are mapped later. Anonymous memory keeps their addresses occupied while the kernel
   // chooses one for the ring, which cannot be mapped at a fixed address.
@@ -214,6 +194,7 @@ absl::StatusOr<CloneUserfaultfds> RestoreMemory(const proto::Descriptor& descrip
     }
   }
   FF_RETURN_IF_ERROR(MapHostImage(descriptor, image, restorer, fd_table));
+  if (HasMseal()) FF_RETURN_IF_ERROR(MapReferenceRing(descriptor, restorer));
   FF_ASSIGN_OR_RETURN(CloneUserfaultfds fds, CreateCloneUserfaultfds(restorer, fd_table));
   if (NeedsCollapseFilter(image)) AddCollapseFilter(image, restorer);
   fds.populated_ranges = image.complete_ranges;

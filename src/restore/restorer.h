@@ -11,8 +11,6 @@
 
 namespace flockfork {
 
-inline constexpr int64_t kSyscallMseal = 462;  // From Linux 6.10 on.
-
 // A list of system calls for one thread of a clone. Pointer arguments come from
 // Restorer::PushValue.
 class SyscallProgram {

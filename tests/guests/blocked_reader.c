@@ -24,7 +24,7 @@ static __attribute__((noinline)) void read_when_started(const volatile char* is_
   *report = *source == 0 ? kReadZero : kReadData;
 }
 
-/* Before Linux 6.10, the mapping that holds the clone's userfaultfds is not sealed. */
+/* Tries to remove the mapping that holds the clone's userfaultfds. */
 static void unmap_reference_ring(void) {
   FILE* maps = fopen("/proc/self/maps", "r");
   EXPECT(maps != NULL);

@@ -97,3 +97,46 @@ def test_file_that_is_open_only_during_the_call_has_a_later_offset(run_script):
             before=open_input, after_in_parent=read_and_close_input, after_in_child=wait_for_close)
         assert call_in_child(read_byte) == b"1"
     """)
+
+
+def test_shared_memory_shows_the_partial_update_of_another_process(run_script):
+    run_script("""
+        import mmap, os, signal
+        flags = mmap.mmap(-1, 2)
+        if (writer_pid := os.fork()) == 0:
+            flags[0] = 1
+            signal.raise_signal(signal.SIGSTOP)
+            flags[1] = 1
+            os._exit(0)
+        def read_flags(_):
+            return list(flags[:])
+        os.waitpid(writer_pid, os.WUNTRACED)
+        try:
+            assert call_in_child(read_flags) == [1, 0]
+        finally:
+            os.kill(writer_pid, signal.SIGCONT)
+        os.waitpid(writer_pid, 0)
+        assert read_flags(0) == [1, 1]
+    """)
+
+
+def test_process_with_the_right_to_trace_can_change_memory(run_script):
+    run_script("""
+        import ctypes, socket, threading
+        value = ctypes.c_char(b"p")
+        def overwrite_value(listener):
+            with listener.accept()[0] as connection:
+                pid = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+                with open(f"/proc/{pid}/mem", "r+b") as memory:
+                    memory.seek(ctypes.addressof(value))
+                    memory.write(b"x")
+        def read_value(_):
+            value.value = b"c"
+            connection = socket.socket(socket.AF_UNIX)
+            connection.connect("socket")
+            connection.recv(1)
+            return value.value
+        listener = socket.create_server("socket", family=socket.AF_UNIX)
+        threading.Thread(target=overwrite_value, args=[listener], daemon=True).start()
+        assert call_in_child(read_value) == b"x"
+    """)

@@ -1,6 +1,10 @@
 """Runs the state programs on a pool. Each verifies one kind of state in its parent and clones."""
 
+import ctypes
+import errno
 import re
+import struct
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -178,6 +182,26 @@ def test_file_bytes_outside_the_image_are_never_zeros(shared_pool, tmp_path, cas
 def test_realloc_loop_beside_another_thread_is_not_ambiguous(create_pool, variant):
     pool = create_pool(2, settings=ON_DEMAND_SETTINGS)
     pool.run_guest("concurrent_realloc", 1, "reserve", "running", variant)
+
+
+def deny_mseal():
+    """Makes the calling thread and its descendants see a kernel before Linux 6.10."""
+    load_word, jump_if_equal, return_value, sys_mseal = 0x20, 0x15, 0x06, 462
+    seccomp_ret_errno, seccomp_ret_allow, pr_set_seccomp, filter_mode = 0x50000, 0x7FFF0000, 22, 2
+    instructions = [
+        (load_word, 0, 0, 0),
+        (jump_if_equal, 0, 1, sys_mseal),
+        (return_value, 0, 0, seccomp_ret_errno | errno.ENOSYS),
+        (return_value, 0, 0, seccomp_ret_allow),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    assert ctypes.CDLL(None).prctl(pr_set_seccomp, filter_mode, program) == 0
+
+
+def test_reference_ring_is_protected_without_mseal(create_pool, tmp_path):
+    with ThreadPoolExecutor(1, initializer=deny_mseal) as executor:
+        run_program(executor.submit(create_pool, 4).result(), tmp_path, "sealed_pages")
 
 
 def test_shrinking_move_keeps_the_neighbors_of_its_destination(create_pool, tmp_path):
