@@ -10,6 +10,9 @@
 #include "flockfork.h"
 #include "protocol/guest_protocol.h"
 
+// ff_fork searches whole ELF segments, which contain the redzones of global variables.
+extern "C" const char* __asan_default_options() { return "intercept_memmem=0"; }
+
 namespace flockfork {
 namespace {
 

@@ -3,6 +3,8 @@
 
 #include <pthread.h>
 #include <sanitizer/tsan_interface.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/types.h>
 #include <unistd.h>
 
@@ -12,6 +14,8 @@
 #include <tuple>
 
 namespace {
+
+thread_local bool has_private_descriptor_table = false;
 
 using MutexMethod = void(void* mutex);
 
@@ -94,6 +98,19 @@ int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...)
 int __wrap_clone(int (*function)(void*), void* stack, int flags, void* argument,
                  pid_t* parent_tid) {
   return __clone(function, stack, flags, argument, parent_tid);
+}
+
+// ThreadSanitizer assumes one descriptor table. It would take the socket of a thread that has its
+// own for another thread's file with the same number.
+int __wrap_close_range(unsigned first_fd, unsigned last_fd, int flags) {
+  has_private_descriptor_table |= (flags & CLOSE_RANGE_UNSHARE) != 0;
+  return syscall(SYS_close_range, first_fd, last_fd, flags);
+}
+
+ssize_t __real_sendmsg(int fd, const msghdr* message, int flags);
+ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
+  return has_private_descriptor_table ? syscall(SYS_sendmsg, fd, message, flags)
+                                      : __real_sendmsg(fd, message, flags);
 }
 
 }  // extern "C"

@@ -77,10 +77,14 @@ class FakeTransport final : public Transport {
   static constexpr Endpoint kEndpoint{.ipv4_address = 0x7f000001, .port = 1};
 
   // Selects what the next session serves.
-  void SetSource(std::shared_ptr<PageSource> source) { source_ = std::move(source); }
+  void SetSource(std::shared_ptr<PageSource> source) {
+    const absl::MutexLock lock(&mutex_);
+    source_ = std::move(source);
+  }
   FakeSession& GetLastSession() const { return *last_session_; }
 
   absl::StatusOr<std::unique_ptr<Session>> OpenSession(SessionConfig config) override {
+    const absl::MutexLock lock(&mutex_);
     auto session = std::make_unique<FakeSession>(std::move(config), source_);
     last_session_ = session.get();
     return session;
@@ -89,8 +93,9 @@ class FakeTransport final : public Transport {
   TransportCounters GetCounters() const override { return {}; }
 
  private:
-  std::shared_ptr<PageSource> source_;
-  FakeSession* last_session_ = nullptr;
+  absl::Mutex mutex_;
+  std::shared_ptr<PageSource> source_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<FakeSession*> last_session_ = nullptr;
 };
 
 }  // namespace flockfork
