@@ -19,5 +19,24 @@ The library differs from the former code in two ways that matter:
 - It answers with HTTP/1.1, which the client of 0.5.0 refuses. Reports are read only without a quorum, so this delays a member of 0.5.0 until a quorum
   forms or it is upgraded.
 
-`CheckStartBesideUnreportedMembers` let two members of three be upgraded together beside one of 0.4.0, which sends no reports. It is deleted. One at a
-time and all together still work.
+## Upgrades
+
+Three members on a local pool, starting from an installation of 0.5.0. Each order ran six times, three of them with an emptied runtime directory, as after a
+boot. The time runs from a step's restart until all members have answered a read. Every run kept the last write and the members' IDs.
+
+| Order | Duration of a step |
+|---|---|
+| One at a time | 0.5 to 2.0 s |
+| Two, then one | 0.5 to 2.1 s, and once 5.5 s |
+| One, then two | 0.6 to 2.1 s |
+| All together | 1.3 to 1.8 s |
+
+Two mixed clusters form no quorum until the remaining members are upgraded:
+
+| Case | Cause | Rejected fix |
+|---|---|---|
+| Two members restart together beside one of 0.4.0 | The quorum is gone, 0.4.0 has left no position file that shows a log to be current, and the third member sends no report | Restoring `CheckStartBesideUnreportedMembers` of 0.5.0: a second start policy that only 0.4.0 needs |
+| All members boot while only one is upgraded from 0.5.0 | The other two cannot read its report | Answering with HTTP/1.0 and the deleted field `member_count`, which only 0.5.0 needs |
+
+In the second case, three of three runs had no quorum after 30 s, and had one 1.7 to 2.4 s after the upgrade of the others. With two upgraded members, the quorum formed
+in 1.6 to 2.5 s. `test_two_upgraded_members_wait_for_the_upgrade_of_a_member_of_0_4_0` covers the first case. The changelog states the order and the remedy.

@@ -497,6 +497,22 @@ def test_members_of_0_4_0_are_upgraded_singly_or_together(create_pool, steps):
     assert pool.run_etcdctl("store0", "member", "list") == members
 
 
+def test_two_upgraded_members_wait_for_the_upgrade_of_a_member_of_0_4_0(create_pool):
+    pool = create_pool(1)
+    members = pool.run_etcdctl("store0", "member", "list")
+    power_off(pool, STORES)
+    for store in STORES:
+        start_member_of_0_4_0(pool, store)
+    put = ("put", "key", "confirmed", "--command-timeout=2s")
+    wait_until(lambda: pool.run_etcdctl("store2", *put, check=False))
+    pool.inject_fault("store0,store1", "kill")
+    start_waiting_stores(pool, STORES[:2], ":2381 does not answer")
+    pool.inject_fault("store2", "kill")
+    pool.inject_fault("store2", "restart")
+    assert [read_key(pool, store) for store in STORES] == ["confirmed"] * 3
+    assert pool.run_etcdctl("store0", "member", "list") == members
+
+
 def test_members_keep_their_ids_after_a_long_shutdown(create_pool):
     pool = create_pool(1)
     pool.run_etcdctl("store0", "put", "key", "confirmed")
