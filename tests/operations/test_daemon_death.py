@@ -125,8 +125,12 @@ def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, rea
     assert state_path.read_bytes()[1:] == b"r"
 
 
-def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool):
-    pool = create_pool(2, settings={**SETTINGS, "source_timeout_seconds": 2, "max_clone_count": 16})
+@pytest.mark.parametrize("kills_daemon_and_init", [False, True])
+def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(
+    create_pool, kills_daemon_and_init
+):
+    settings = {"source_timeout_seconds": 60 if kills_daemon_and_init else 2, "max_clone_count": 16}
+    pool = create_pool(2, settings=SETTINGS | settings)
     state_paths = [pool.directory / f"state{index:02}" for index in range(16)]
     for state_path in state_paths:
         start_file_reader(pool, state_path, "child")
@@ -134,6 +138,12 @@ def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool):
     for state_path in state_paths:
         with state_path.open("r+b") as state_file:
             state_file.write(b"\1")
+    if kills_daemon_and_init:
+        for path in state_paths:
+            wait_until(lambda: "folio_wait_bit_common" in get_wait_channels(path, "file_reader"))
+        daemon_pid = pool.read_json("local", "status")[1]["pid"]
+        for pid in (daemon_pid, *stop_init_processes(daemon_pid)):
+            os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not any(get_wait_channels(path, "file_reader") for path in state_paths))
     assert b"".join(path.read_bytes()[1:] for path in state_paths) == b"r" * len(state_paths)
 

@@ -1,0 +1,50 @@
+# The file view
+
+A clone had its parent's memory and its host's files. [docs/files.md](../docs/files.md) describes the result; this page has the options.
+
+## Mounts
+
+They are on the path of every task, so they were timed first, with `experiments/view-mounts/time_overlays.c`. Milliseconds to mount and to unmount, on
+a loaded 32-vCPU machine with Linux 7.3:
+
+| Upper layer | One overlay | With 16 binds | Eight overlays |
+|---|---|---|---|
+| ext4 | 0.50, 9.65 | | |
+| ext4, `volatile` | 0.47, 1.16 | 0.54, 1.50 | 2.56, 9.40 |
+| tmpfs | 0.21, 1.44 | 0.33, 1.33 | 1.20, 8.42 |
+
+- **Chosen: one volatile overlay over one FUSE tree that spans all served mounts,** with binds for the flags of each. An overlay for each mount alone exceeds the
+  budget of 2 ms.
+- **Chosen: the upper layer on disk.** tmpfs saves 0.3 ms, but a clone's temporary files would count as its memory. It remains the fallback.
+- A task's shared local mounts get overlays of their own. Network mounts are served to it instead, because overlayfs accesses its lower layer as the mounter,
+  whom the server squashes.
+
+## Blocks
+
+- **Chosen: gRPC, a tree of holders, and a cache on disk that is keyed by user and digest.** The page transport and the page cache were the first plan. Both
+  assume an image whose size is fixed at the fork, whereas files appear one at a time, and any host can become the source of a block. The two were not measured against each other. So
+  files use no multicast, and each receiver forwards up to two copies.
+- **Digests, not inode versions, as keys.** A receiver can verify what a sibling sends, and a write that sets no timestamp cannot leave old bytes in a later fork. The
+  parent's host reads and hashes each used block once in every fork.
+
+## The parent's host
+
+- **Chosen: a separate reader process.** A thread cannot enter a user namespace, which a container's FUSE mount requires, and a hung file system would hold it.
+- `fuse-overlayfs` of conda-forge's Apptainer never answers `FUSE_STATX`, which a request for the birth time causes. Four container tests hung on it. The reader now asks
+  only the kernel's cache for birth times.
+- A change is a timestamp at or after the fork. Timestamps come from the coarse clock, so the capture lets that clock tick once before the pause, which takes up to 4 ms.
+  Without that, a file written just before the fork would count as changed.
+- A directory's timestamps cannot tell a rename from a new entry once both have happened. fanotify reports the renames.
+- `__pycache__` is the one special case: a parent that imports a module after the fork would otherwise fail every clone that imports it too.
+- `/usr` is the host's only if the package lists and the top names are equal. `/dev/shm` and `/run/media` hold users' data, so they are served.
+
+## The clone's host
+
+- `FUSE_NO_OPEN_SUPPORT` would save a round trip for each file. It was rejected, because a file that was emptied after the fork has no read that could fail.
+- The reader reports what the parent may do with each file. If that differs from the mode, the view shows an ACL with this one user.
+- A failure ends the attempt before the call returns, because programs take `EIO` from `stat` for an absent file.
+
+## Not done
+
+- Nothing limits the size of a clone's private writes, other than the disk.
+- Two hosts count as one machine if their boot IDs are equal.
