@@ -65,6 +65,8 @@ def create_view_pool(host_count: int, *flags: str) -> Iterator[tuple[BenchmarkPo
     with tempfile.TemporaryDirectory(prefix="flockfork-view-", dir="/var/tmp") as name:
         up_flags = [f"--hosts={host_count}", f"--host-directory={name}/local", *flags]
         with create_local_pool(BINARY_DIRECTORY, up_flags) as pool:
+            python_path = BINARY_DIRECTORY.parent / "lib/python3/dist-packages"
+            pool.environment["PYTHONPATH"] = str(python_path)
             yield pool, Path(name)
 
 

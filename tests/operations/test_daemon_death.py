@@ -142,8 +142,11 @@ def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(
         for path in state_paths:
             wait_until(lambda: "folio_wait_bit_common" in get_wait_channels(path, "file_reader"))
         daemon_pid = pool.read_json("local", "status")[1]["pid"]
-        for pid in (daemon_pid, *stop_init_processes(daemon_pid)):
-            os.kill(pid, signal.SIGKILL)
+        init_pids = stop_init_processes(daemon_pid)
+        pool.inject_fault("host1", "kill-daemon")
+        wait_until(lambda: not Path(f"/proc/{daemon_pid}").exists())
+        for init_pid in init_pids:
+            os.kill(init_pid, signal.SIGKILL)
     wait_until(lambda: not any(get_wait_channels(path, "file_reader") for path in state_paths))
     assert b"".join(path.read_bytes()[1:] for path in state_paths) == b"r" * len(state_paths)
 
