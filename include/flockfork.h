@@ -285,6 +285,9 @@ int ff_open_task_queue(const ff_task_queue_options* options, ff_task_queue_addre
 int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
                            const ff_task_queue_address* address, ff_cluster** cluster);
 
+/* Enables ff_fork_attributes.file_time_ns. */
+#define FF_FORK_FILE_TIME 256U
+
 /* A field that is 0 or NULL takes its default. */
 typedef struct {
   uint32_t flags;            /* A bitwise OR of FF_FORK_* flags. */
@@ -300,6 +303,9 @@ typedef struct {
   /* With FF_FORK_CANCELLABLE, is called every 250 ms while the parent waits for hosts. If it
    * returns 1, the call fails with -EINTR, unless the fork has taken effect meanwhile. */
   int (*is_cancelled)(void);
+  /* With FF_FORK_FILE_TIME, served files must be unchanged since this CLOCK_REALTIME, such as the
+   * start of an earlier fork whose work this one continues. Default: the fork instant. */
+  int64_t file_time_ns;
 } ff_fork_attributes;
 
 /* The general form of ff_fork. */

@@ -18,6 +18,7 @@ from .errors import create_error, use_python_terms
 FF_FORK_DETACH_DESCRIPTORS = 4
 FF_FORK_ELASTIC = 8
 FF_FORK_CALLING_THREAD = 16
+FF_FORK_FILE_TIME = 256
 FF_FORK_CANCELLABLE = 32
 FF_FORK_KEEP_PROCESS_ID = 128
 _LIBRARY_NAME = "libflockfork.so.0"
@@ -84,6 +85,7 @@ class ForkAttributes(ctypes.Structure):
         ("task_queue", POINTER(TaskQueueAddress)),
         ("fork_function", ForkFunction),
         ("is_cancelled", CancellationCheck),
+        ("file_time_ns", ctypes.c_int64),
     ]
 
 

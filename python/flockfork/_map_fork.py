@@ -13,7 +13,7 @@ from operator import methodcaller
 
 from ._fork_hooks import Hook
 from ._library import FF_FORK_CALLING_THREAD, FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC
-from ._library import ForkAttributes, ForkFunction, TaskQueueAddress
+from ._library import FF_FORK_FILE_TIME, ForkAttributes, ForkFunction, TaskQueueAddress
 from ._library import check_range, convert_to_uint32
 from .cluster import Cluster, create_fork_options, fork_with_attributes
 
@@ -37,6 +37,7 @@ class ForkRequest:
     clone_hosts: str
     scratch_views: list[memoryview]
     flags: int = 0
+    file_time_ns: int = 0
 
     def __post_init__(self) -> None:
         if self.clone_count < 1:
@@ -61,13 +62,15 @@ class ForkRequest:
         functions = (posix.fork, prepare_child)
         results: Iterator[int] = filter(None, map(methodcaller("__call__"), functions))
         attributes = ForkAttributes(
-            flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS | self.flags,
+            flags=FF_FORK_CALLING_THREAD | FF_FORK_DETACH_DESCRIPTORS | FF_FORK_FILE_TIME,
             core_count=convert_to_uint32("core_count", self.core_count),
             memory_bytes=self.memory_mib << 20,
             clone_hosts=self.clone_hosts.encode() or None,
             task_queue=ctypes.pointer(queue_address),
             fork_function=ForkFunction(partial(next, results, 0)),
+            file_time_ns=self.file_time_ns,
         )
+        attributes.flags |= self.flags
         min_clone_count = clone_count
         if self.timeout is None or self.queue_timeout is not None:
             attributes.flags |= FF_FORK_ELASTIC

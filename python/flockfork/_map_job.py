@@ -52,6 +52,7 @@ class MapJob:
         self._remaining_indices = range(len(items))
         flush_standard_streams()
         self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
+        self._start_time_ns = time.time_ns()
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None
 
@@ -144,7 +145,8 @@ class MapJob:
         self._close_lost_fork()
         self._remaining_indices = indices
         self._request = dataclasses.replace(
-            self._request, queue_timeout=queue_timeout, flags=_IGNORE_DRAIN_FLAG
+            self._request, queue_timeout=queue_timeout, flags=_IGNORE_DRAIN_FLAG,
+            file_time_ns=self._start_time_ns,
         )
         self._fork_clones(TaskQueueAddress.from_buffer_copy(address))
         self._retained_process.shared_state.check_unchanged()

@@ -32,6 +32,7 @@ struct CaptureRequest {
   // Off because their timestamps can miss a write. Turn it on where nothing rewrites such files in
   // place. See journal/file-changes.md.
   bool trusts_file_timestamps = false;
+  int64_t file_time_ns = 0;           // See ff_fork_attributes.
   bool detaches_descriptors = false;  // FF_FORK_DETACH_DESCRIPTORS.
   // That flag with FF_FORK_CALLING_THREAD: the guest shares its pipes and shared memory with its
   // parent, so a write to a clone's copy of them would be lost.

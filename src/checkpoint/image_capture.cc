@@ -130,6 +130,7 @@ absl::Status ImageCapture::DescribeSnapshot(const std::shared_ptr<SnapshotProces
       TryStartThread([&] { flags_result = std::async(std::launch::async, adopt_flags); }));
   const absl::StatusOr<RangeSet> untouched_ranges =
       FindUntouchedRanges(mappings_.GetMappings(), snapshot->GetPid(), unfetched_ranges_);
+  if (request_.file_time_ns != 0) namespaces_.BackdateFiles(request_.file_time_ns);
   FF_RETURN_IF_ERROR(namespaces_.CompleteDescription(
       [&](const std::string& path) { return snapshot->OpenPath(path, deadline); }, descriptor_));
   FF_ASSIGN_OR_RETURN(const bool has_all_memory, flags_result.get());

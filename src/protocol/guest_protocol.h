@@ -152,8 +152,9 @@ inline constexpr uint32_t kElastic = 8;
 inline constexpr uint32_t kCallingThread = 16;
 // Not in flockfork.h. For a job that forks again, and for the jobs of a resident parent.
 inline constexpr uint32_t kIgnoreDrain = 64;
-inline constexpr uint32_t kAllForkFlags =
-    kStdoutIsResult | kNoStandby | kDetachDescriptors | kElastic | kCallingThread | kIgnoreDrain;
+inline constexpr uint32_t kFileTime = 256;
+inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors |
+                                          kElastic | kCallingThread | kIgnoreDrain | kFileTime;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {
@@ -169,6 +170,7 @@ struct ForkArguments {
   uint64_t queue_timeout_ms = 0;
   uint64_t clone_hosts_bytes = 0;
   int64_t calling_tid = 0;
+  int64_t file_time_ns = 0;
   char label[128] = {};
   // The standalone queue from which the clones claim. ID 0 selects the parent's own queue.
   uint64_t task_queue_id = 0;

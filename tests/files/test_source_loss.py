@@ -111,3 +111,31 @@ def test_clone_that_waits_for_a_file_ends_with_its_daemon_and_sees_no_error(run_
         view.pool.inject_fault(host, "kill-daemon")
         wait_until(lambda: not list_system_calls())
         assert not (shared / "unknown").exists()
+
+
+READ_REFERENCE = """import os, sys, time
+def read_reference(line):
+    while not os.path.exists(sys.argv[1] + "/restarted"): time.sleep(0.02)
+    return open("reference").read()
+"""
+
+
+@pytest.mark.parametrize("interface", ["python", "command"])
+def test_job_that_forks_again_never_reads_a_newer_file(run_pool, interface):
+    with run_view_pool(run_pool, 3) as view:
+        view.run_script("echo old >reference; printf '@a\\nA\\n+\\nI\\n' >reads.fq")
+        arguments, statement = {
+            "python": (["run"], "__import__('flockfork').map(read_reference, [0], clone_count=1)"),
+            "command": (
+                ["map", "--clones=1", "--input=reads.fq", "--output=-"],
+                "print(read_reference(open(sys.argv[2]).read()))",
+            ),
+        }[interface]
+        command = [sys.executable, "-c", READ_REFERENCE + statement, view.shared_directory, "{}"]
+        with view.start_flockfork(*arguments, "--", *command) as job:
+            wait_until(lambda: "running" in view.pool.run_command("forks").stdout)
+            view.run_script("sleep 1; echo new >reference")
+            view.pool.inject_fault("host0", "restart")
+            (view.shared_directory / "restarted").touch()
+            assert "reference, or a directory above it, has changed" in job.communicate()[1]
+            assert job.returncode == 1

@@ -4,17 +4,13 @@
 
 #include <thread>
 
-#include "base/random.h"
+#include "protocol/fork_id.h"
 #include "slurm/host_list.h"
 
 namespace flockfork {
 namespace {
 
 // Sorts by creation time.
-std::string GenerateForkId(int64_t now_unix_us) {
-  return absl::StrFormat("%013x-%08x", now_unix_us, GenerateRandom<uint32_t>());
-}
-
 }  // namespace
 
 proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity& guest,

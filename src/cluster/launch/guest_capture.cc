@@ -34,6 +34,7 @@ absl::StatusOr<std::unique_ptr<Snapshot>> CaptureSnapshot(const ClusterContext& 
       .prefetch_ranges = request.fork_request.prefetch_ranges,
       .deadline = request.deadline,
       .trusts_file_timestamps = context.config.trusts_file_timestamps,
+      .file_time_ns = arguments.file_time_ns,
       .detaches_descriptors = detaches_descriptors,
       .detaches_shared_state = detaches_descriptors && captures_child,
       .stdout_is_result = (arguments.flags & guest_protocol::kStdoutIsResult) != 0,

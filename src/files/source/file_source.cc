@@ -63,9 +63,11 @@ void FileSource::CompleteAttributes(const proto::FileQuery& query,
   const proto::InodeVersion& version = attributes.version();
   attributes.set_view_inode(GetViewInode(version.device(), version.inode()));
   if (!attributes.handle().empty()) {
-    attributes.set_has_changed(
-        roots_->rename_watch.WasRenamed(version.device(), attributes.handle())
-            .value_or(attributes.has_changed()));
+    const std::optional<bool> was_renamed =
+        roots_->rename_watch.WasRenamed(version.device(), attributes.handle());
+    if (was_renamed.has_value() && (*was_renamed || !roots_->is_backdated)) {
+      attributes.set_has_changed(*was_renamed);
+    }
     attributes.clear_handle();
   }
   if (query.has_changed()) attributes.set_has_changed(true);

@@ -7,6 +7,7 @@
 #include "base/spool_file.h"
 #include "map/job/fork_watcher.h"
 #include "proto/map_task.pb.h"
+#include "protocol/fork_id.h"
 #include "protocol/guest_protocol.h"
 #include "store/fork_state.h"
 
@@ -106,13 +107,18 @@ void JobQueue::CheckFork(const std::string& fork_id, JobCallback<absl::Status> o
 void JobQueue::ForkProgram(bool is_replacement,
                            JobCallback<absl::StatusOr<std::string>> on_finish) {
   map_protocol::ForkCommand command = MakeForkCommand(options_, address_);
-  if (is_replacement) command.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
+  if (is_replacement) {
+    ff_fork_attributes& attributes = command.parameters.attributes;
+    attributes.flags |= guest_protocol::kIgnoreDrain | FF_FORK_FILE_TIME;
+    attributes.file_time_ns = ParseCallUnixMicroseconds(first_fork_id_) * 1000;
+  }
   driver_.RunOnWorker(std::move(on_finish),
                       [this, command] { return parent_->ForkProgram(command); });
 }
 
 void JobQueue::WatchFork(const std::string& fork_id,
                          JobCallback<absl::StatusOr<ForkStatus>> on_change) {
+  if (first_fork_id_.empty()) first_fork_id_ = fork_id;
   state_.UpdateValue([&fork_id](JobProgress& progress) {
     progress.fork_id = fork_id;
     progress.fork.clone_count = 0;

@@ -90,6 +90,7 @@ class JobQueue final : public QueueIo {
   // The driver's mutex guards these.
   Handle handle_;
   ff_task_queue_address address_{};
+  std::string first_fork_id_;
   std::map<uint64_t, StoredPayload> retained_inputs_;
   std::map<uint64_t, TaskPayload> unsent_inputs_;  // Unlike the former, these need no file read.
 };
