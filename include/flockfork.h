@@ -326,6 +326,10 @@ int64_t ff_get_min_free_disk_bytes(const ff_cluster* cluster);
  * Fails with -ENOTSUP in any other clone, which can create one itself. */
 int ff_open_scratch_file(const ff_cluster* cluster);
 
+/* Clone only. Stores up to `capacity` bytes, without a NUL, of the path of one file that the clone
+ * has written and that no other member can see. Returns their number, or 0 without such a file. */
+ssize_t ff_find_private_file(const ff_cluster* cluster, char* buffer, size_t capacity);
+
 /* Tells `queue` of a fork that was made for it on another host. Otherwise it learns of that fork
  * from the first ff_claim_task, and cannot report -EHOSTDOWN if all clones fail earlier. Returns
  * -EINVAL for a fork that was not made for `queue`. */

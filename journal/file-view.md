@@ -48,3 +48,11 @@ a loaded 32-vCPU machine with Linux 7.3:
 
 - Nothing limits the size of a clone's private writes, other than the disk.
 - Two hosts count as one machine if their boot IDs are equal.
+
+## Found by a tester (a model)
+
+- A job that forked again after a restart of its daemon read a replaced file's new bytes: 34 items had the old version and 46 the new one. Later forks now take the first one's time.
+- Python's `map` said nothing about files that only its clones had, and a restart of a clone's daemon deleted 21 of 40. The clone now reports its first such file, and
+  the next daemon archives the layers that it finds.
+- `tar` stores a file that was emptied after the fork as empty, because it never opens it. Failing every `stat` of a changed file would fail `ls -l` beside the parent's log, so
+  this stays a stated limit. A local `fork(2)` child sees the same.

@@ -111,6 +111,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_open_task_queue": (
         c_int, POINTER(TaskQueueOptions), POINTER(TaskQueueAddress), POINTER(c_void_p)
     ),
+    "ff_find_private_file": (c_ssize_t, c_void_p, c_void_p, c_size_t),
     "ff_get_wait_reason": (c_ssize_t, c_void_p, c_void_p, c_size_t),
     "ff_submit_task": (c_int64, c_void_p, c_void_p, c_size_t, c_int),
     "ff_close_tasks": (c_int, c_void_p),

@@ -1,8 +1,10 @@
 """Runs the items of map() in a clone."""
 
+import ctypes
 import gc
 import os
 import pickle
+import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -12,8 +14,11 @@ from ._clone_output import Call, CloneOutput, flush_c_stdout
 from ._deadlock_detector import start_deadlock_detector
 from ._inherited_files import InheritedFiles
 from ._item_failure import ItemFailure, describe_failure
+from ._library import library
 from ._tasks import MAX_OUTPUT_BYTES, claim_tasks, complete_task
 from .cluster import Cluster, flush_standard_streams
+
+_MAX_PATH_BYTES = 4096
 
 
 @dataclass
@@ -26,6 +31,7 @@ class Worker:
     files: InheritedFiles
     output: CloneOutput
     initializer_failure: ItemFailure | None = None
+    has_reported_file: bool = False
     semaphores: list[range] = field(default_factory=list_semaphores)
     parent_thread_count: int = field(default_factory=lambda: len(os.listdir("/proc/self/task")))
 
@@ -39,9 +45,23 @@ class Worker:
 
     def execute_tasks(self, cluster: Cluster) -> None:
         for task_id, data in claim_tasks(cluster.handle):
-            complete_task(cluster.handle, task_id, self._run_task(range(*map(int, data.split()))))
+            indices = range(*map(int, data.split()))
+            complete_task(cluster.handle, task_id, self._run_task(cluster, indices))
 
-    def _run_task(self, indices: range) -> bytes:
+    def _report_private_file(self, cluster: Cluster) -> None:
+        if self.has_reported_file:
+            return
+        path = ctypes.create_string_buffer(_MAX_PATH_BYTES)
+        if library.ff_find_private_file(cluster.handle, path, len(path)) > 0:
+            self.has_reported_file = True
+            print(
+                f"flockfork: only clone {cluster.member_id} has {os.fsdecode(path.value)!a}, "
+                "because the hosts do not share that file system; return the data instead, or run "
+                f"`flockfork logs {cluster.fork_id}` after the job",
+                file=sys.stderr,
+            )
+
+    def _run_task(self, cluster: Cluster, indices: range) -> bytes:
         function, items, clone_pid = self.function, self.items, os.getpid()
         values = []
         failure = self.initializer_failure
@@ -60,6 +80,7 @@ class Worker:
             if item_index is None:
                 self.initializer_failure = failure
         try:  # The clone can be ended once the parent has the output.
+            self._report_private_file(cluster)
             flush_c_stdout()
             flush_standard_streams()
             self.files.flush_files()

@@ -272,9 +272,11 @@ absl::Status AdminSession::SendLog() {
   const absl::Status status = context_.MakeReplicaClient().ReadLog(
       host_name, request, std::bind_front(&AdminSession::SendData, this));
   if (!absl::IsNotFound(status)) return status;
-  return absl::NotFoundError(absl::StrCat(
-      request.selects_files() ? "the clone has left no files on " : "the log is not on ",
-      host_name));
+  return absl::NotFoundError(
+      absl::StrCat(request.selects_files()
+                       ? "the attempt has not ended, or has left no archive (see its log) on "
+                       : "the log is not on ",
+                   host_name));
 }
 
 absl::Status AdminSession::SendParents() const {

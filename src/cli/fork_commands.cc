@@ -27,6 +27,7 @@ constexpr size_t kForkIdLength = 22;
 struct ForkArguments {
   std::string fork_id;
   std::optional<uint32_t> clone_id;
+  std::optional<uint32_t> attempt;
   std::string output_path;
   double timeout_seconds = kMaxTimeoutSeconds;
   bool selects_files = false;
@@ -194,15 +195,17 @@ void AddOutputCommands(CLI::App& app) {
   CLI::App& logs = builder.AddForkCommand(
       "logs", "Print the clones' standard output and error",
       [](const AdminClient& client, const ForkArguments& arguments) {
-        return arguments.selects_files
-                   ? PrintWrittenFiles(client, arguments.fork_id, *arguments.clone_id)
-                   : PrintLogs(client, arguments.fork_id, arguments.clone_id);
+        return arguments.selects_files ? PrintWrittenFiles(client, arguments.fork_id,
+                                                           *arguments.clone_id, arguments.attempt)
+                                       : PrintLogs(client, arguments.fork_id, arguments.clone_id);
       });
   CLI::Option* const clone_id =
       logs.add_option("CLONE_ID", values->clone_id, "Default: all clones");
-  logs.add_flag("--files", values->selects_files,
-                "Write a tar archive of the files that only this clone could see")
-      ->needs(clone_id);
+  CLI::Option* const files =
+      logs.add_flag("--files", values->selects_files,
+                    "Write a tar archive of the files that only this clone could see")
+          ->needs(clone_id);
+  logs.add_option("--attempt", values->attempt, "Default: the last one")->needs(files);
   builder.AddForkCommand("report", "Write a fork's timeline as one HTML file", WriteReport)
       .add_option("--output", values->output_path,
                   "Default: standard output, or fork-FORK_ID.html if that is a terminal")

@@ -113,14 +113,18 @@ absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
 }
 
 absl::Status PrintWrittenFiles(const AdminClient& client, const std::string& fork_id,
-                               uint32_t clone_id) {
+                               uint32_t clone_id, std::optional<uint32_t> attempt) {
   FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
   FF_RETURN_IF_ERROR(CheckCloneId(fork, clone_id));
   if (isatty(STDOUT_FILENO) != 0) {
     return absl::InvalidArgumentError(
         "--files writes a tar archive; append `| tar -x` or `> FILE`");
   }
-  return client.ReadLog(fork_id, clone_id, fork.members(static_cast<int>(clone_id)).attempt(),
+  const uint32_t last_attempt = fork.members(static_cast<int>(clone_id)).attempt();
+  if (attempt == 0 || attempt > last_attempt) {
+    return absl::NotFoundError(absl::StrFormat("clone %d has no attempt %d", clone_id, *attempt));
+  }
+  return client.ReadLog(fork_id, clone_id, attempt.value_or(last_attempt),
                         std::bind_front(WriteFully, STDOUT_FILENO), /*selects_files=*/true);
 }
 

@@ -21,6 +21,6 @@ absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
 
 // Writes the tar archive of the private files of the clone's last attempt to standard output.
 absl::Status PrintWrittenFiles(const AdminClient& client, const std::string& fork_id,
-                               uint32_t clone_id);
+                               uint32_t clone_id, std::optional<uint32_t> attempt);
 
 }  // namespace flockfork

@@ -107,6 +107,9 @@ class GuestSession {
     if (request_.operation == Operation::kOpenScratchFile) {
       return ServeScratchFile(connection_, FindCallerAttempt().get());
     }
+    if (request_.operation == Operation::kFindPrivateFile) {
+      return ServePrivateFile(connection_, FindCallerAttempt().get(), request_.capacity);
+    }
     if (request_.operation == Operation::kGetMinFreeDiskBytes) {
       return connection_.SendReply(static_cast<int64_t>(context_.config.min_free_disk_bytes));
     }

@@ -9,6 +9,7 @@
 #include "base/pidfd.h"
 #include "base/socket_io.h"
 #include "cluster/file_guard/file_output_guard.h"
+#include "cluster/files/written_files.h"
 #include "cluster/guest_error.h"
 #include "cluster/resources/call_cpu_charge.h"
 #include "process/file_credentials.h"
@@ -92,6 +93,14 @@ absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* a
   FF_ASSIGN_OR_RETURN(const UniqueFd file,
                       CreateScratchFile(attempt->GetDescriptor().threads(0).credentials()));
   return SendReplyAndDescriptor(connection, file.Get());
+}
+
+absl::Status ServePrivateFile(GuestConnection& connection, const CloneAttempt* attempt,
+                              size_t capacity) {
+  if (attempt == nullptr) return MakeGuestError(EPERM, "only a clone can make this call");
+  const std::string path =
+      FindWrittenFile(attempt->GetProcess().GetView().layers).substr(0, capacity);
+  return connection.SendReply(0, std::as_bytes(std::span(path)));
 }
 
 absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,

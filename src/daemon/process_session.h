@@ -20,5 +20,8 @@ absl::Status ServeFileGuard(const GuestCall& call, CloneAttempt& attempt,
 
 // Operation::kOpenScratchFile. `attempt` is null unless the caller is its clone.
 absl::Status ServeScratchFile(GuestConnection& connection, const CloneAttempt* attempt);
+// The same for Operation::kFindPrivateFile.
+absl::Status ServePrivateFile(GuestConnection& connection, const CloneAttempt* attempt,
+                              size_t capacity);
 
 }  // namespace flockfork

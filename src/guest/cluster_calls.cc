@@ -260,6 +260,15 @@ ssize_t ff_get_wait_reason(const ff_cluster* cluster, char* buffer, size_t capac
   return result.error != 0 ? result.error : static_cast<ssize_t>(result.reply.payload_bytes);
 }
 
+ssize_t ff_find_private_file(const ff_cluster* cluster, char* buffer, size_t capacity) {
+  const CallResult result = ExecuteCall(cluster, {.function_name = __func__,
+                                                  .operation = Operation::kFindPrivateFile,
+                                                  .role = Role::kClone,
+                                                  .buffer = buffer,
+                                                  .capacity = capacity});
+  return result.error != 0 ? result.error : static_cast<ssize_t>(result.reply.payload_bytes);
+}
+
 int ff_join_clones(ff_cluster* cluster, int timeout_ms) {
   const Call call{.function_name = __func__,
                   .operation = Operation::kJoinClones,

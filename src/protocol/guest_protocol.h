@@ -101,6 +101,8 @@ enum class Operation : uint32_t {
   // From the clone's own process. Gives it zeros for the pages of shared memory that it has not
   // fetched. offset is the address and capacity is the size, both page-aligned.
   kZeroUnfetchedPages = 32,
+  // Clone only. Reply payload: the path.
+  kFindPrivateFile = 39,
   // Clone only. Replies like kOpenScratchFile, with the directory of
   // protocol/map/worker_directory.h.
   kOpenWorkerDirectory = 40,

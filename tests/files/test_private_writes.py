@@ -10,8 +10,8 @@ from file_views import AS_USER, run_view_pool
 from local_pool import wait_until
 
 
-def read_archive(view, fork_id, clone_id):
-    output = view.pool.run_command("logs", fork_id, clone_id, "--files", text=False).stdout
+def read_archive(view, *arguments):
+    output = view.pool.run_command("logs", *arguments, "--files", text=False).stdout
     with tarfile.open(fileobj=io.BytesIO(output)) as archive:
         return {
             f"/{entry.name}": entry.linkname or archive.extractfile(entry).read()
@@ -42,10 +42,32 @@ def test_writes_are_private_and_kept_with_the_log(view):
     log = view.pool.run_command("logs", fork.fork_id).stdout
     assert "has written 2 files" in log and f"flockfork logs {fork.fork_id} 1 --files" in log
     result = view.pool.run_command("logs", fork.fork_id, 2, "--files", check=False)
-    assert result.returncode == 1 and "has left no files" in result.stderr
-    wait_until(lambda: not list(view.pool.directory.glob("host*/data/temporary/layers-*")))
+    assert result.returncode == 1 and "has left no archive" in result.stderr
+    wait_until(lambda: not list(view.pool.directory.glob("host*/data/layers/*")))
     view.pool.run_command("remove", fork.fork_id)
     wait_until(lambda: not list(view.pool.directory.glob(f"host*/data/forks/{fork.fork_id}/*")))
+
+
+def test_files_outlast_the_daemon_and_a_later_attempt(run_pool):
+    with run_view_pool(run_pool, 3) as view:
+        with view.start_fork(attempts=2) as fork:
+            assert fork.evaluate("Path('first').write_text('data')") == 4
+            host = fork.get_host()
+            for fault in ("kill-daemon", "restart"):
+                view.pool.inject_fault(host, fault)
+            wait_until(lambda: fork.inspect_fork()["members"][1]["attempt"] == 2)
+            command = ["logs", fork.fork_id]
+            wait_until(lambda: "--attempt 1" in view.pool.run_command(*command, check=False).stdout)
+            files = read_archive(view, fork.fork_id, 1, "--attempt=1")
+            assert files == {f"{view.directory}/first": b"data"}
+            view.pool.run_command("kill", fork.fork_id)
+
+
+def test_python_map_reports_a_file_that_only_a_clone_has(view):
+    script = """import flockfork, os, sys
+flockfork.map(os.system, ["rm $(mktemp -p.)", "touch output", "touch other"], clone_count=1)"""
+    lines = view.run_flockfork("run", "--", sys.executable, "-c", script).stderr.splitlines()
+    assert len(lines) == 1 and f"only clone 1 has '{view.directory}/o" in lines[0]
 
 
 def test_attempt_fails_if_its_files_cannot_be_kept(run_pool):

@@ -1,5 +1,8 @@
 #include "cluster/files/file_service.h"
 
+#include <thread>
+
+#include "cluster/files/written_files.h"
 #include "config/daemon_config.h"
 #include "files/generation_files.h"
 #include "proto/file_service.grpc.pb.h"
@@ -59,11 +62,21 @@ class FileService::Server final : public proto::Files::Service {
          const DataDirectory& data_directory, ChannelPool& channels)
       : this_host_(this_host),
         source_timeout_(config.source_timeout),
-        view_host_{data_directory.GetTemporaryDirectory(), config.runtime_directory,
+        view_host_{config.data_directory / "layers", config.runtime_directory,
                    config.files.host_paths, config.files.serves_all_mounts},
         peers_(channels),
         cache_(data_directory.GetTemporaryDirectory() / "blocks", config.files.cache_limit_bytes,
-               std::bind_front(&DataDirectory::GetAvailableBytes, &data_directory)) {}
+               std::bind_front(&DataDirectory::GetAvailableBytes, &data_directory)) {
+    std::vector<std::filesystem::path> paths;
+    std::error_code error;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(view_host_.layer_directory, error)) {
+      if (entry.path().filename().string().starts_with("layers-")) paths.push_back(entry.path());
+    }
+    recovery_thread_ = std::jthread([paths, &data_directory] {
+      for (const std::filesystem::path& path : paths) RecoverWrittenFiles(path, data_directory);
+    });
+  }
 
   std::shared_ptr<GenerationFiles> OpenGeneration(const proto::GenerationSpec& spec,
                                                   const proto::Descriptor& descriptor,
@@ -123,6 +136,7 @@ class FileService::Server final : public proto::Files::Service {
   absl::Mutex mutex_;
   absl::flat_hash_map<std::string, std::weak_ptr<GenerationFiles>> generations_
       ABSL_GUARDED_BY(mutex_);
+  std::jthread recovery_thread_;
 };
 
 FileService::FileService(const DaemonConfig& config, const proto::HostReference& this_host,

@@ -4,6 +4,9 @@
 #include <archive.h>
 #include <archive_entry.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "base/file_io.h"
 #include "cluster/file_guard/file_output_policy.h"
 #include "process/mounts.h"
@@ -67,6 +70,11 @@ class ArchiveWriter {
                                                                          archive_write_free};
 };
 
+bool IsArchived(const PrivateLayers::Entry& entry) {
+  return (S_ISREG(entry.status.st_mode) || S_ISLNK(entry.status.st_mode)) &&
+         !IsNonOutputPath(entry.path);
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
@@ -77,10 +85,7 @@ absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
   std::string first_path;
   size_t file_count = 0;
   FF_RETURN_IF_ERROR(layers.VisitEntries([&](const PrivateLayers::Entry& entry) {
-    if ((!S_ISREG(entry.status.st_mode) && !S_ISLNK(entry.status.st_mode)) ||
-        IsNonOutputPath(entry.path)) {
-      return absl::OkStatus();
-    }
+    if (!IsArchived(entry)) return absl::OkStatus();
     if (file_count++ == 0) first_path = entry.path;
     return AddContext(writer.AddEntry(entry), absl::CHexEscape(entry.path));
   }));
@@ -89,8 +94,46 @@ absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
   return absl::StrFormat(
       "[flockfork: the clone has written %d file%s on file systems that its host does not share, "
       "such as %s; get "
-      "a tar archive with `flockfork logs %s %d --files`]\n",
-      file_count, file_count == 1 ? "" : "s", absl::CHexEscape(first_path), fork_id, clone_id);
+      "a tar archive with `flockfork logs %s %d --files --attempt %d`]\n",
+      file_count, file_count == 1 ? "" : "s", absl::CHexEscape(first_path), fork_id, clone_id,
+      attempt);
+}
+
+std::string FindWrittenFile(const PrivateLayers& layers) {
+  std::string path;
+  const auto stop_at_file = [&path](const PrivateLayers::Entry& entry) {
+    if (!IsArchived(entry)) return absl::OkStatus();
+    path = entry.path;
+    return absl::CancelledError();
+  };
+  layers.VisitEntries(stop_at_file).IgnoreError();
+  return path;
+}
+
+void RecordLayerOwner(const PrivateLayers& layers, const std::string& fork_id, uint32_t clone_id,
+                      uint32_t attempt) {
+  layers.RecordOwner(absl::StrFormat("%s %d %d", fork_id, clone_id, attempt));
+}
+
+void RecoverWrittenFiles(const std::filesystem::path& layer_directory,
+                         const DataDirectory& directory) {
+  PrivateLayers layers(layer_directory);
+  std::istringstream owner(layers.AdoptDirectory());
+  std::string fork_id;
+  uint32_t clone_id = 0;
+  uint32_t attempt = 0;
+  if (!(owner >> fork_id >> clone_id >> attempt)) return;
+  const absl::StatusOr<std::filesystem::path> fork_path = directory.GetForkPath(fork_id);
+  // The daemon can have ended while it was deleting the layers of a complete archive.
+  if (!fork_path.ok() || directory.OpenFile(fork_id, GetArchiveFileName(clone_id, attempt)).ok()) {
+    return;
+  }
+  const auto line = ArchiveWrittenFiles(layers, directory, fork_id, clone_id, attempt);
+  if (line.ok() && line->empty()) return;
+  // The mode "in" keeps it from creating the log.
+  std::ofstream(*fork_path / GetLogFileName(clone_id, attempt), std::ios::in | std::ios::ate)
+      << "[flockfork: the attempt has ended with its daemon, so its files may be incomplete]\n"
+      << (line.ok() ? *line : absl::StrCat("[flockfork: ", line.status().message(), "]\n"));
 }
 
 }  // namespace flockfork

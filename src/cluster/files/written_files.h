@@ -15,4 +15,14 @@ absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
                                                 const std::string& fork_id, uint32_t clone_id,
                                                 uint32_t attempt);
 
+// Returns the path of one file that the archive would contain now, or an empty string.
+std::string FindWrittenFile(const PrivateLayers& layers);
+
+// Lets the next daemon archive the files of an attempt that ends with this one.
+void RecordLayerOwner(const PrivateLayers& layers, const std::string& fork_id, uint32_t clone_id,
+                      uint32_t attempt);
+// Does that for `layer_directory`, and deletes it.
+void RecoverWrittenFiles(const std::filesystem::path& layer_directory,
+                         const DataDirectory& directory);
+
 }  // namespace flockfork

@@ -100,6 +100,7 @@ void CloneAttempt::ReleaseProcess() {
   started_unix_us_ = GetUnixMicroseconds();
   const MemberIdentity& identity = GetMember()->GetIdentity();
   const ForkGrantReply reply = MakeForkGrantReply(identity, context_.config);
+  RecordLayerOwner(process_->GetView().layers, fork_id_, identity.member_id, identity.attempt);
   absl::Status status = process_->ReleaseThreads(std::as_bytes(std::span(&reply, 1)));
   status.Update(log_->AssignAttempt(identity.member_id, identity.attempt));
   if (!status.ok()) Kill({absl::StrCat("release failed: ", status.message())});

@@ -60,6 +60,7 @@ absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::
     return MakeErrnoError("preparing the mount of an overlay failed");
   }
   FF_RETURN_IF_ERROR(MoveMount(lower.Get(), AT_FDCWD, "lower"));
+  mkdir(directory_.parent_path().c_str(), S_IRWXU);
   has_directory_ |= mkdir(directory_.c_str(), S_IRWXU) == 0;
   UniqueFd upper;
   absl::StatusOr<UniqueFd> overlay = CreateOverlay("disk", layers_.size(), upper);
@@ -76,6 +77,18 @@ const PrivateLayers::Layer* PrivateLayers::FindLayer(const std::string& view_pat
     return candidate.view_path == view_path && candidate.is_served == is_served;
   });
   return layer == layers_.end() ? nullptr : &*layer;
+}
+
+void PrivateLayers::RecordOwner(const std::string& owner) const {
+  if (std::error_code error; has_directory_) create_symlink(owner, directory_ / "owner", error);
+}
+
+std::string PrivateLayers::AdoptDirectory() {
+  has_directory_ = true;
+  UniqueFd upper(open((directory_ / "upper0").c_str(), O_PATH | O_CLOEXEC));
+  if (upper.IsValid()) layers_.push_back({"/", std::move(upper)});
+  std::error_code error;
+  return read_symlink(directory_ / "owner", error);
 }
 
 absl::Status PrivateLayers::VisitEntries(

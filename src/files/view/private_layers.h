@@ -48,7 +48,12 @@ class PrivateLayers {
   // Returns null if no call of MountOverlay has had these arguments.
   const Layer* FindLayer(const std::string& view_path, bool is_served) const;
 
-  // Visits each directory before its entries. The process must have ended.
+  // Marks the layer of a process with one overlay, so that it can outlast the daemon.
+  void RecordOwner(const std::string& owner) const;
+  // Takes over the directory from an earlier daemon. Returns its owner, or an empty string.
+  std::string AdoptDirectory();
+
+  // Visits each directory before its entries. Can fail if the process changes them meanwhile.
   absl::Status VisitEntries(absl::FunctionRef<absl::Status(const Entry&)> visit) const;
 
  private:
