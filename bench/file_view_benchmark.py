@@ -49,8 +49,10 @@ DELAY_SCRIPT = """
 for name in before after; do
   ip tuntap add $name mode tap
   ip link set $name address $(ip -brief link show eth0 | awk '{print $3}') txqueuelen 10000 up
+  vde_switch --hub --nostdin --sock "$0/$name" --tap $name &
 done
-dpipe vde_plug tap://before = wirefilter -d 1 = vde_plug tap://after &
+sleep 1
+sleep infinity | wirefilter --vde-plug "$0/before:$0/after" --delay 1 >/dev/null &
 sleep 1
 nft 'add table netdev delay; add chain netdev delay input { type filter hook ingress device eth0
   priority 0; }; add rule netdev delay input fwd to before'
@@ -86,7 +88,8 @@ def measure_import(has_delay: bool) -> JsonObject:
                          directory / "local")
         figures: JsonObject = {}
         if has_delay:
-            delay = pool.start_command("local", "exec", "host1", "--", "sh", "-ec", DELAY_SCRIPT)
+            delay = pool.start_command("local", "exec", "host1", "--", "sh", "-ec", DELAY_SCRIPT,
+                                       directory)
             assert delay.stdout is not None
             figures["round_trip_ms"] = float(delay.stdout.readline())
 

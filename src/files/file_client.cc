@@ -208,10 +208,18 @@ bool FileClient::PrefetchResults(const std::vector<proto::FileQuery>& queries) {
   for (const proto::FileQuery& query : queries) {
     if (!HasResult(query)) claim.AddQuery(query);
   }
+  if (claim.GetQueries().empty()) return true;
   for (const proto::HostReference& host : ListHosts()) {
     if (AskHost(host, claim.GetQueries(), kPrefetchCallTimeout).ok()) return true;
   }
   return false;
+}
+
+void FileClient::WaitForQueries(const std::vector<proto::FileQuery>& queries) {
+  const TimePoint deadline = Clock::now() + kRoundInterval;
+  for (const proto::FileQuery& query : queries) {
+    if (!HasResult(query)) QueryClaim(*this).AddQuery(query, deadline);
+  }
 }
 
 absl::Status FileClient::CopyAnswerLog(TimePoint deadline) {

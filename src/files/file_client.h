@@ -56,6 +56,7 @@ class FileClient {
   // Makes all current and later fetches fail.
   void StopFetching() { stop_source_.request_stop(); }
 
+  uid_t GetOwnerUid() const { return options_.owner_uid; }
   const AnswerTable& GetAnswers() const { return answers_; }
   // Returns part of the block of `answer` if this host has it.
   std::optional<std::string> ReadCachedBlock(const proto::FileAnswer& answer, uint64_t offset = 0,
@@ -72,6 +73,8 @@ class FileClient {
                                      const CancellationCheck& is_cancelled);
   // Asks the first host that answers, once. Returns false if none does.
   bool PrefetchResults(const std::vector<proto::FileQuery>& queries);
+  // Waits briefly while other threads ask for `queries`.
+  void WaitForQueries(const std::vector<proto::FileQuery>& queries);
 
   // Copies the next part of the answers of the first host that replies.
   absl::Status CopyAnswerLog(TimePoint deadline);

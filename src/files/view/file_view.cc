@@ -70,7 +70,8 @@ absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
   proto::FileQuery system_query;
   system_query.set_kind(proto::FileQuery::OPERATING_SYSTEM);
   FF_ASSIGN_OR_RETURN(const proto::FileAnswer* const system, fetch_answer(system_query));
-  FF_ASSIGN_OR_RETURN(file_system_, ViewFileSystem::Start(client_, users_, std::move(root)));
+  FF_ASSIGN_OR_RETURN(file_system_,
+                      ViewFileSystem::Start(client_, users_, *host_.read_history, std::move(root)));
 
   policy_->has_same_operating_system = !host_.serves_all_mounts && !system->digest().empty() &&
                                        system->digest() == GetOperatingSystemDigest();

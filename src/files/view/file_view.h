@@ -5,6 +5,7 @@
 
 #include "files/file_client.h"
 #include "files/view/process_view.h"
+#include "files/view/read_history.h"
 #include "files/view/view_users.h"
 
 namespace flockfork {
@@ -17,6 +18,7 @@ struct ViewHost {
   std::filesystem::path runtime_directory;
   std::vector<std::string> scratch_paths;
   bool serves_all_mounts = false;
+  std::unique_ptr<ReadHistory> read_history = std::make_unique<ReadHistory>();
 };
 
 // One parent's files as the processes of one host see them. Thread-safe.

@@ -6,14 +6,18 @@
 #include <sys/ioctl.h>
 
 #include <future>
+#include <span>
 
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
+#include "base/time.h"
 #include "process/mounts.h"
 #include "system/private_descriptors.h"
 
 namespace flockfork {
 namespace {
+
+const Duration kSpinDuration = std::chrono::microseconds(getenv("SPIN") ? atoi(getenv("SPIN")) : 0);
 
 fuse_session* CreateSession(const fuse_lowlevel_ops& operations, void* user_data, int device_fd) {
   char program_name[] = "flockforkd";
@@ -31,6 +35,16 @@ absl::StatusOr<UniqueFd> OpenFuseDevice() {
   UniqueFd device(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!device.IsValid()) return MakeErrnoError("opening /dev/fuse failed; run modprobe fuse");
   return device;
+}
+
+// A process makes its requests in bursts, and waking this thread for each one would double their
+// latency.
+bool WaitForEvents(std::span<pollfd> entries) {
+  for (const TimePoint deadline = Clock::now() + kSpinDuration; Clock::now() < deadline;
+       sched_yield()) {
+    if (poll(entries.data(), entries.size(), 0) > 0) return true;
+  }
+  return TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), -1)) > 0;
 }
 
 }  // namespace
@@ -114,7 +128,7 @@ void FuseServer::ServeRequests(fuse_session* session) {
   session_ = session;
   fuse_buf buffer{};
   pollfd entries[] = {{fuse_session_fd(session), POLLIN}, {wake_event_.Get(), POLLIN}};
-  while (fuse_session_exited(session) == 0 && TEMP_FAILURE_RETRY(poll(entries, 2, -1)) > 0) {
+  while (fuse_session_exited(session) == 0 && WaitForEvents(entries)) {
     if (entries[1].revents != 0 && !SendPostedReplies()) break;
     if (entries[0].revents != 0 && fuse_session_receive_buf(session, &buffer) > 0) {
       fuse_session_process_buf(session, &buffer);

@@ -8,6 +8,8 @@ namespace flockfork {
 namespace {
 
 constexpr double kCacheSeconds = 1e9;
+constexpr size_t kPredictedBatchSize = 32;
+constexpr uint64_t kMaxPredictedFileBytes = uint64_t{64} << 20;
 constexpr off_t kDotEntryCount = 2;
 
 timespec ToSignedTimespec(int64_t nanoseconds) {
@@ -50,6 +52,27 @@ void SendAttributeValue(fuse_req_t request, const std::string& value, size_t siz
   } else {
     fuse_reply_buf(request, value.data(), value.size());
   }
+}
+
+// Each call to the network descends by one directory.
+void PrefetchBlocks(FileClient& client, const std::vector<BlockName>& blocks) {
+  absl::flat_hash_set<std::string> asked_keys;
+  std::vector<proto::FileQuery> queries;
+  const auto resolve =
+      [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
+    if (const auto* const answer = client.GetAnswers().FindAnswer(query)) return answer;
+    if (asked_keys.insert(GetQueryKey(query)).second) queries.push_back(query);
+    return absl::NotFoundError("");
+  };
+  do {
+    client.WaitForQueries(std::exchange(queries, {}));
+    for (const auto& [path, index] : blocks) {
+      const absl::StatusOr<FileNode> file = LookUpPath(resolve, path);
+      if (file.ok() && CanPrefetchFile(*file) && index < file->CountBlocks()) {
+        resolve(MakeQuery(proto::FileQuery::BLOCK, *file, index)).IgnoreError();
+      }
+    }
+  } while (!queries.empty() && client.PrefetchResults(queries));
 }
 
 }  // namespace
@@ -106,6 +129,7 @@ void ViewFileSystem::CallHandler(fuse_req_t request, fuse_ino_t node_id, Argumen
 
 absl::StatusOr<std::unique_ptr<ViewFileSystem>> ViewFileSystem::Start(FileClient& client,
                                                                       ViewUsers& users,
+                                                                      ReadHistory& history,
                                                                       FileNode root) {
   static constexpr fuse_lowlevel_ops kOperations = {
       .init = ConfigureConnection,
@@ -118,7 +142,7 @@ absl::StatusOr<std::unique_ptr<ViewFileSystem>> ViewFileSystem::Start(FileClient
       .getxattr = CallHandler<&ViewFileSystem::HandleGetxattr>,
       .listxattr = CallHandler<&ViewFileSystem::HandleListxattr>,
       .readdirplus = CallHandler<&ViewFileSystem::HandleReaddir>};
-  std::unique_ptr<ViewFileSystem> file_system(new ViewFileSystem(client, users));
+  std::unique_ptr<ViewFileSystem> file_system(new ViewFileSystem(client, users, history));
   file_system->RegisterNode(std::move(root));
   FF_ASSIGN_OR_RETURN(file_system->server_, FuseServer::Start(kOperations, file_system.get()));
   return file_system;
@@ -144,6 +168,15 @@ void ViewFileSystem::StartPrefetch(std::vector<FilePrefetchPolicy::Batch> batche
   for (FilePrefetchPolicy::Batch& batch : batches) {
     fetch_pool_.SubmitPrefetch(
         [this, batch = std::move(batch)] { client_.PrefetchResults(batch); });
+  }
+}
+
+void ViewFileSystem::StartPrefetch(const std::vector<BlockName>& blocks) {
+  for (size_t index = 0; index < blocks.size(); index += kPredictedBatchSize) {
+    const auto batch = absl::MakeSpan(blocks).subspan(index, kPredictedBatchSize);
+    fetch_pool_.SubmitPrefetch([this, batch = std::vector(batch.begin(), batch.end())] {
+      PrefetchBlocks(client_, batch);
+    });
   }
 }
 
@@ -218,7 +251,13 @@ void ViewFileSystem::HandleRead(fuse_req_t request, const FileNode& node, size_t
     }
     return [=, bytes = std::move(bytes)] { fuse_reply_buf(request, bytes.data(), bytes.size()); };
   });
-  StartPrefetch(prefetch_policy_.RecordRead(node, offset / kFileBlockBytes));
+  const uint64_t block_index = offset / kFileBlockBytes;
+  if (node.GetSize() <= kMaxPredictedFileBytes) {
+    StartPrefetch(read_predictor_.RecordRead({node.path, block_index}));
+    if (read_predictor_.IsMatching()) return;
+  }
+  StartPrefetch(prefetch_policy_.RecordRead(node, block_index));
+  if (offset == 0) StartPrefetch(prefetch_policy_.SelectSubpackages(node));
 }
 
 void ViewFileSystem::HandleReaddir(fuse_req_t request, const FileNode& directory, size_t size,
@@ -229,7 +268,7 @@ void ViewFileSystem::HandleReaddir(fuse_req_t request, const FileNode& directory
       return [=] { fuse_reply_err(request, listing->error_number()); };
     return [=, this, &directory] {
       SendEntries(request, directory, *listing, size, offset);
-      StartPrefetch(prefetch_policy_.RecordListing(*listing));
+      if (!read_predictor_.IsMatching()) StartPrefetch(prefetch_policy_.RecordListing(*listing));
     };
   });
 }

@@ -7,6 +7,7 @@
 #include "files/view/fetch_pool.h"
 #include "files/view/fuse_server.h"
 #include "files/view/prefetch_policy.h"
+#include "files/view/read_history.h"
 #include "files/view/view_users.h"
 
 namespace flockfork {
@@ -17,7 +18,7 @@ class ViewFileSystem {
  public:
   // `client` and `users` must outlive the result. Its destructor stops `client`.
   static absl::StatusOr<std::unique_ptr<ViewFileSystem>> Start(FileClient& client, ViewUsers& users,
-                                                               FileNode root);
+                                                               ReadHistory& history, FileNode root);
   ~ViewFileSystem();
 
   FuseServer& GetServer() const { return *server_; }
@@ -29,7 +30,8 @@ class ViewFileSystem {
   // Can run twice, and on any thread. The reply runs on the server's thread.
   using Operation = std::function<absl::StatusOr<Reply>(const Fetcher&)>;
 
-  ViewFileSystem(FileClient& client, ViewUsers& users) : client_(client), users_(users) {}
+  ViewFileSystem(FileClient& client, ViewUsers& users, ReadHistory& history)
+      : client_(client), users_(users), read_predictor_(history, client.GetOwnerUid()) {}
 
   // On the server's thread.
   void HandleLookup(fuse_req_t request, const FileNode& directory, const char* name);
@@ -47,16 +49,18 @@ class ViewFileSystem {
 
   void RunOperation(fuse_req_t request, Operation operation);
   void StartPrefetch(std::vector<FilePrefetchPolicy::Batch> batches);
+  void StartPrefetch(const std::vector<BlockName>& blocks);
   fuse_entry_param RegisterNode(FileNode node);
   void SendEntries(fuse_req_t request, const FileNode& directory, const proto::FileAnswer& listing,
                    size_t size, off_t offset);
 
   FileClient& client_;
   ViewUsers& users_;
-  // These three are used only on the server's thread. A node's ID is its index plus 1.
+  // These four are used only on the server's thread. A node's ID is its index plus 1.
   std::deque<FileNode> nodes_;
   absl::flat_hash_map<const proto::FileAttributes*, fuse_ino_t> node_ids_;
   FilePrefetchPolicy prefetch_policy_{client_.GetAnswers()};
+  ReadPredictor read_predictor_;
   FetchPool fetch_pool_{/*max_thread_count=*/64};
   std::unique_ptr<FuseServer> server_;
 };
