@@ -13,6 +13,7 @@ from typing import Any
 
 # The index of one of the parent's functions, and its arguments.
 Call = tuple[int, tuple[Any, ...], dict[str, Any]]
+_WARNING_INDEX = 3
 
 _C_LIBRARY = ctypes.CDLL(None)
 flush_c_stdout = partial(_C_LIBRARY.fflush, ctypes.c_void_p.in_dll(_C_LIBRARY, "stdout"))
@@ -124,6 +125,7 @@ class CloneOutput:
         self._kernel = getattr(shell, "kernel", None)
         if self._display_publisher is not None:
             self._functions[0] = self._display_publisher.publish
+        self._functions[_WARNING_INDEX] = logging.getLogger("flockfork").warning
         self._calls: list[Call] = []
         # The replaced streams that are in memory, with their indexes and initial positions.
         self._memory_files: list[tuple[int, io.StringIO | io.BytesIO, int]] = []
@@ -132,6 +134,10 @@ class CloneOutput:
     def replay_calls(self, calls: Iterable[Call]) -> None:
         for index, arguments, keywords in calls:
             self._functions[index](*arguments, **keywords)
+
+    def log_warning(self, text: str) -> None:
+        """In a clone. The parent logs it."""
+        self._record_call(_WARNING_INDEX, "flockfork: %s", text)
 
     def take_calls(self) -> list[Call]:
         self._drain_memory_files()

@@ -4,7 +4,6 @@ import ctypes
 import gc
 import os
 import pickle
-import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -54,11 +53,10 @@ class Worker:
         path = ctypes.create_string_buffer(_MAX_PATH_BYTES)
         if library.ff_find_private_file(cluster.handle, path, len(path)) > 0:
             self.has_reported_file = True
-            print(
-                f"flockfork: only clone {cluster.member_id} has {os.fsdecode(path.value)!a}, "
+            self.output.log_warning(
+                f"only clone {cluster.member_id} has {os.fsdecode(path.value)!a}, "
                 "because the hosts do not share that file system; return the data instead, or run "
-                f"`flockfork logs {cluster.fork_id}` after the job",
-                file=sys.stderr,
+                f"`flockfork logs {cluster.fork_id}` after the job"
             )
 
     def _run_task(self, cluster: Cluster, indices: range) -> bytes:

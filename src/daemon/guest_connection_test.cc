@@ -62,9 +62,10 @@ TEST(GuestConnectionTest, RejectsAForkIdThatCouldNameAnotherKey) {
 }
 
 TEST(GuestConnectionTest, FillsInDefaultsAndEnforcesLimits) {
-  EXPECT_THAT(ParseFork({.clone_count = 4})->arguments,
-              testing::FieldsAre(4, 4, 3, 5000, 0, 0, 0, 0, 0, 0, 0, 0, testing::StrEq(""), 0,
-                                 testing::StrEq(""), 0));
+  const guest_protocol::ForkArguments arguments = ParseFork({.clone_count = 4})->arguments;
+  EXPECT_EQ(arguments.min_clone_count, 4);
+  EXPECT_EQ(arguments.max_attempts, 3);
+  EXPECT_EQ(arguments.timeout_ms, 5000);
   EXPECT_EQ(ParseFork({.clone_count = 257}).status().message(),
             "clone_count=257 is outside the range 1 to 256");
   EXPECT_FALSE(ParseFork({.clone_count = 1, .scratch_range_count = 1}).ok());

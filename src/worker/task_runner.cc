@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,11 +19,13 @@
 #include "guest/malloc_ptr.h"
 #include "guest/process_calls.h"
 #include "protocol/map/channel_protocol.h"
+#include "protocol/map/file_log_format.h"
 #include "protocol/task_files.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
 #include "worker/file_collection.h"
 #include "worker/input_pipe.h"
+#include "worker/read_file_check.h"
 #include "worker/sort/range_task.h"
 #include "worker/sort/run_exchange.h"
 
@@ -83,6 +86,7 @@ class TaskExecution {
     FF_RETURN_IF_ERROR(CheckForbiddenOutputs());
     if (!crash_reason_.empty()) return MakeCrashError();
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
+    FF_RETURN_IF_ERROR(CheckReadFiles(file_log_.Get()));
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(output_.files));
@@ -98,7 +102,11 @@ class TaskExecution {
   absl::Status StartProcess(FileMode file_mode) {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
-    SendAll(channel.local.Get(), &file_mode, sizeof file_mode);
+    file_log_.Reset(memfd_create(kTaskFileLogName, MFD_CLOEXEC));
+    if (fcntl(file_log_.Get(), F_SETFL, O_APPEND) != 0) {
+      return MakeErrnoError("cannot create the log of the task's files");
+    }
+    SendAll(channel.local.Get(), &file_mode, sizeof file_mode, file_log_.Get());
     const uint32_t flags = task_files::kReportChanges |
                            (file_mode == FileMode::kForbid ? 0 : task_files::kPrivateWrites);
     const int process_fd =
@@ -279,6 +287,7 @@ class TaskExecution {
   UniqueFd stderr_;
   UniqueFd channel_;
   UniqueFd status_file_;
+  UniqueFd file_log_;
   UniqueFd process_;
 };
 

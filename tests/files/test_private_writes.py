@@ -55,7 +55,7 @@ def test_files_outlast_the_daemon_and_a_later_attempt(run_pool):
             host = fork.get_host()
             for fault in ("kill-daemon", "restart"):
                 view.pool.inject_fault(host, fault)
-            wait_until(lambda: fork.inspect_fork()["members"][1]["attempt"] == 2)
+            wait_until(lambda: fork.inspect_fork()["members"][-1]["attempt"] == 2)
             command = ["logs", fork.fork_id]
             wait_until(lambda: "--attempt 1" in view.pool.run_command(*command, check=False).stdout)
             files = read_archive(view, fork.fork_id, 1, "--attempt=1")

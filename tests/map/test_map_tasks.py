@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from local_pool import wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -242,3 +243,18 @@ print(text, end="")"""
     job = MapJob(tmp_path, [sys.executable, "-c", script, "{}"], (READS[0][:2],))
     job.run_map(shared_pool, "--max-attempts=1")
     assert job.read_output_lines() == job.run_standalone()
+
+
+@pytest.mark.parametrize("statement", ["open('index/data')", "os.system('cat index/data >&2')"])
+def test_shared_file_that_tasks_open_must_not_change(shared_pool, tmp_path, statement):
+    job = create_job(tmp_path, statement)
+    script = "mkdir old new; echo >old/data; echo new >new/data; ln -s old index"
+    subprocess.run(script, shell=True, cwd=tmp_path, check=True)
+    arguments = ("--clones=1", "--input=-", "--output=output", "--fork-timeout-ms=60000")
+    process = shared_pool.start_command("map", *arguments, "--", *job.command, cwd=tmp_path)
+    process.stdin.write(READ_TEXT * 40)
+    process.stdin.flush()
+    wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
+    subprocess.run(["ln", "-sfn", "new", tmp_path / "index"], check=True)
+    _, stderr = process.communicate(READ_TEXT, timeout=120)
+    assert process.returncode == 1 and "has changed during the job" in stderr

@@ -1,5 +1,7 @@
 #include "cluster/file_guard/file_changes.h"
 
+#include <sys/xattr.h>
+
 #include "cluster/file_guard/guest_path.h"
 #include "process/mounts.h"
 #include "proto/map_task.pb.h"
@@ -21,6 +23,16 @@ FileChange MakeChange(FileChange::Kind kind, const std::string& path) {
   change.set_kind(kind);
   change.set_path(path);
   return change;
+}
+
+bool HasAncestorIn(std::filesystem::path path, const std::set<std::string>& paths) {
+  while (path.has_relative_path() && !paths.contains(path)) path = path.parent_path();
+  return path.has_relative_path();
+}
+
+bool IsOpaqueDirectory(const PrivateLayers::Entry& entry) {
+  const auto directory = OpenWithoutLinks(entry.directory_fd, entry.name, O_RDONLY | O_DIRECTORY);
+  return directory.ok() && fgetxattr(directory->Get(), "trusted.overlay.opaque", nullptr, 0) > 0;
 }
 
 }  // namespace
@@ -84,13 +96,30 @@ absl::Status FileChanges::VisitChanges(Visitor visit) const {
   for (const std::string& path : policy_->GetLogFilePaths()) {
     FF_RETURN_IF_ERROR(visit(MakeChange(FileChange::LOG, path), -1));
   }
+  FF_ASSIGN_OR_RETURN(const std::set<std::string> hidden_paths, ListHiddenPaths());
   for (const auto& [path, inode] : removed_inodes_by_path_) {
+    // The call can have failed, or have removed another file than the original.
+    if (view_.IsPrivatePath(path) && !HasAncestorIn(path, hidden_paths)) continue;
     FileChange change = MakeChange(FileChange::REMOVAL, path);
     change.set_inode(inode);
     FF_RETURN_IF_ERROR(visit(change, -1));
   }
   return view_.layers.VisitEntries(
       [&](const PrivateLayers::Entry& entry) { return VisitEntry(entry, visit); });
+}
+
+absl::StatusOr<std::set<std::string>> FileChanges::ListHiddenPaths() const {
+  std::set<std::string> paths;
+  if (removed_inodes_by_path_.empty()) return paths;
+  FF_RETURN_IF_ERROR(view_.layers.VisitEntries([&](const PrivateLayers::Entry& entry) {
+    const std::optional<struct stat> original = FindOriginal(entry.path);
+    const bool is_copy = original.has_value() && !entry.IsDeletion() &&
+                         GetTimeKey(original->st_mtim) == GetTimeKey(entry.status.st_mtim);
+    if (S_ISDIR(entry.status.st_mode) ? IsOpaqueDirectory(entry) : !is_copy)
+      paths.insert(entry.path);
+    return absl::OkStatus();
+  }));
+  return paths;
 }
 
 std::optional<struct stat> FileChanges::FindOriginal(const std::string& path) const {

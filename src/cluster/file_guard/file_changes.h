@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 
 #include "cluster/file_guard/file_output_policy.h"
 #include "files/view/process_view.h"
@@ -41,6 +42,8 @@ class FileChanges {
   absl::Status VisitChanges(Visitor visit) const;
 
  private:
+  // Returns the paths at which the layers hide the original, with all below it.
+  absl::StatusOr<std::set<std::string>> ListHiddenPaths() const;
   // Returns the entry that the overlay of the private `path` has in its lower layer.
   std::optional<struct stat> FindOriginal(const std::string& path) const;
   std::optional<struct stat> FindSharedEntry(pid_t tid, const std::filesystem::path& path) const;

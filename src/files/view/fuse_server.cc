@@ -17,7 +17,7 @@
 namespace flockfork {
 namespace {
 
-const Duration kSpinDuration = std::chrono::microseconds(getenv("SPIN") ? atoi(getenv("SPIN")) : 0);
+constexpr Duration kSpinDuration = 100us;
 
 fuse_session* CreateSession(const fuse_lowlevel_ops& operations, void* user_data, int device_fd) {
   char program_name[] = "flockforkd";

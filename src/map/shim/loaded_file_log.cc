@@ -1,5 +1,8 @@
 #include "map/shim/loaded_file_log.h"
 
+#include <absl/strings/match.h>
+
+#include <atomic>
 #include <filesystem>
 #include <thread>
 
@@ -12,6 +15,27 @@
 namespace flockfork {
 namespace {
 
+constexpr int kTaskLogFd = kFileLogFd + 1;
+
+// 0 outside a task.
+std::atomic<pid_t>& GetTaskPid() {
+  static std::atomic<pid_t> pid = [] {
+    const PrivateHeapScope private_heap;
+    return FindClonePid().value_or(0);
+  }();
+  return pid;
+}
+
+// The program can have closed the descriptor, and reused its number.
+UniqueFd OpenTaskLog() {
+  const std::string path = absl::StrCat("/proc/", GetTaskPid().load(), "/fd/", kTaskLogFd);
+  std::error_code error;
+  if (!absl::StrContains(std::filesystem::read_symlink(path, error).native(), kTaskFileLogName))
+    return {};
+  if (getpid() == GetTaskPid()) return UniqueFd(fcntl(kTaskLogFd, F_DUPFD_CLOEXEC, 0));
+  return UniqueFd(TEMP_FAILURE_RETRY(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
+}
+
 const char* GetResidentLogPath() {
   static const char* const path = std::getenv(kFileLogVariable);
   return path;
@@ -23,6 +47,11 @@ const char* GetResidentLogPath() {
 absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
   entry.path_length = path.size();
   const std::string bytes = std::string(reinterpret_cast<const char*>(&entry), sizeof entry) + path;
+  if (GetTaskPid() != 0) {
+    const UniqueFd log = OpenTaskLog();
+    if (!log.IsValid() || write(log.Get(), bytes.data(), bytes.size()) > 0) return absl::OkStatus();
+    return MakeErrnoError("cannot log the use of %s", path);
+  }
   const std::string log_path = FindInheritedPath(kFileLogFd).value_or(GetResidentLogPath());
   const UniqueFd log(TEMP_FAILURE_RETRY(open(log_path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
   if (log.IsValid() && write(log.Get(), bytes.data(), bytes.size()) == std::ssize(bytes))
@@ -39,8 +68,15 @@ void WaitForNextClockTick(int64_t change_time_ns) {
 
 bool HasResidentLog() { return GetResidentLogPath() != nullptr && !FindClonePid().has_value(); }
 
+void StartTaskLog(int log_fd) {
+  if (fcntl(kTaskLogFd, F_GETFD) < 0) dup3(log_fd, kTaskLogFd, O_CLOEXEC);
+  GetTaskPid() = getpid();
+}
+
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
-  if (!HasResidentLog()) return absl::OkStatus();
+  if (GetTaskPid() != 0 ? access == FileAccess::kLinkResolution : !HasResidentLog()) {
+    return absl::OkStatus();
+  }
   const PrivateHeapScope private_heap;
   struct stat status {};
   const bool exists = fstatat(directory_fd, path, &status, /*flags=*/0) == 0;
@@ -58,8 +94,14 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
     text += '\0' + target.native();
   }
   const FileVersion version = ReadFileVersion(directory_fd, path).value_or(FileVersion());
-  if (access == FileAccess::kRead) WaitForNextClockTick(version.change_time_ns);
-  return AppendEntry({version, status.st_dev, ReadMountId("/"), access}, text);
+  if (access == FileAccess::kRead && GetTaskPid() == 0)
+    WaitForNextClockTick(version.change_time_ns);
+  return AppendEntry({.version = version,
+                      .device = status.st_dev,
+                      .root_mount_id = ReadMountId("/"),
+                      .access = access,
+                      .modification_time_ns = ToNanoseconds(status.st_mtim)},
+                     text);
 }
 
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {

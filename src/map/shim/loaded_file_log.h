@@ -9,6 +9,9 @@ namespace flockfork {
 // Returns whether the process belongs to `flockfork serve`, and to no task.
 bool HasResidentLog();
 
+// Makes this process, which is that of a task, and its descendants log to the file of `log_fd`.
+void StartTaskLog(int log_fd);
+
 // Logs an access that is about to happen, if the process has a log and that needs it.
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path);
 

@@ -1,6 +1,7 @@
 #include "map/shim/worker_channel.h"
 
 #include "base/socket_io.h"
+#include "map/shim/loaded_file_log.h"
 #include "protocol/map/control_protocol.h"
 
 namespace flockfork {
@@ -17,8 +18,10 @@ WorkerChannel::WorkerChannel(int channel_fd)
 
 absl::StatusOr<channel_protocol::FileMode> WorkerChannel::ReceiveFileMode() const {
   channel_protocol::FileMode mode{};
-  const int error = ReceiveAll(channel_fd_, &mode, sizeof mode);
+  UniqueFd file_log;
+  const int error = ReceiveAll(channel_fd_, &mode, sizeof mode, &file_log);
   if (error != 0) return absl::ErrnoToStatus(-error, "cannot receive from the worker");
+  StartTaskLog(file_log.Get());
   return mode;
 }
 

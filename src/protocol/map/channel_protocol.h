@@ -9,7 +9,8 @@ namespace flockfork::channel_protocol {
 // The shim comes from the parent's host, and the worker from the clone's.
 inline constexpr uint32_t kVersion = 1;
 
-// The worker's first byte on the channel. kMerge keeps only the files that have a merger.
+// The worker's first byte on the channel, which carries the task's log of file_log_format.h. kMerge
+// keeps only the files that have a merger.
 enum class FileMode : uint8_t { kForbid, kMerge, kCollect };
 
 enum class Operation : uint32_t {

@@ -1,5 +1,5 @@
 // The log in which the shim lists the files that the processes of a resident parent use before the
-// fork point. It is a sequence of entries, each followed by its text.
+// fork point, or those of a task. It is a sequence of entries, each followed by its text.
 #pragma once
 
 #include <fcntl.h>
@@ -16,6 +16,8 @@ namespace flockfork {
 
 // The path of a resident parent's log.
 inline constexpr char kFileLogVariable[] = "FLOCKFORK_MAP_FILE_LOG";
+// The name of the memfd that is a task's log.
+inline constexpr char kTaskFileLogName[] = "flockfork-task-files";
 
 // No user can set the change time, so every write, rename or replacement gives another version.
 struct FileVersion {
@@ -39,6 +41,7 @@ struct FileLogEntry {
   uint64_t root_mount_id = 0;  // Of the process.
   FileAccess access{};
   uint32_t path_length = 0;
+  int64_t modification_time_ns = 0;
 };
 
 // Calls `visit` with each entry of the log `fd` and its path.
