@@ -56,3 +56,6 @@ a loaded 32-vCPU machine with Linux 7.3:
   the next daemon archives the layers that it finds.
 - `tar` stores a file that was emptied after the fork as empty, because it never opens it. Failing every `stat` of a changed file would fail `ls -l` beside the parent's log, so
   this stays a stated limit. A local `fork(2)` child sees the same.
+- Deleting the comparison of opened files brought back a mixed output for an index that is replaced on a shared file system during the job. Each worker now compares its own tasks' reads, from
+  the shim's log. fanotify would also see static programs, but not a replaced symbolic link, and it would touch every shared mount at the start of each task.
+- The guard recorded a deletion before the kernel ran it, so the parent deleted a file that the task had restored, or had failed to delete. The upper layer now has to confirm it.

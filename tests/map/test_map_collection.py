@@ -337,3 +337,15 @@ while not os.path.exists('opened'): time.sleep(0.02)"""
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 0, stderr
     assert len(job.read_output_lines()) == len(READS[0])
+
+
+def test_file_that_tasks_restore_or_fail_to_delete_stays(shared_pool, tmp_path):
+    script = """mv restored backup; echo new >restored; rm restored; mv backup restored
+        unlink missing/../other"""
+    paths = [tmp_path / "restored", tmp_path / "other"]
+    for path in paths:
+        path.write_text("original")
+    create_job(tmp_path, f"os.system({script!r})").run_map(shared_pool, "--collect-directory=parts")
+    assert [path.read_text() for path in paths] == ["original"] * 2
+    create_job(tmp_path, "os.system('unlink missing/../other')").run_map(shared_pool)
+    assert paths[1].exists()

@@ -1,48 +1,13 @@
 """A job's calls to its parent and its first fork, while a daemon, etcd or the parent is down."""
 
 import os
-import signal
-import sys
 import time
 
-import pytest
 from local_pool import wait_until
 from map_jobs import MapJob, generate_reads
-from test_map_tasks import create_local_indexes
 
 READS = (generate_reads()[0][:1],)
-LATE_READER = """import os, sys, time
-open(sys.argv[1]).read(); os.mkdir("waiting")
-while os.path.exists("waiting"): time.sleep(0.05)
-print(open("index/data").read())"""
 LOADING_COMMAND = ["sh", "-c", "touch loading; while [ -e loading ]; do sleep 0.05; done; cat {}"]
-
-
-@pytest.mark.parametrize("fault", ["no_quorum", "parent_exit"])
-def test_files_are_compared_although_the_parent_does_not_answer(create_pool, tmp_path, fault):
-    pool = create_pool(2)
-    for directory, text in zip(create_local_indexes(tmp_path), ("outdated", "current")):
-        (directory / "data").write_text(text)
-    job = MapJob(tmp_path / "parent", [], READS, clone_count=1)
-    command = ["env", "--chdir", tmp_path, sys.executable, "-c", LATE_READER, "{}"]
-    parent = pool.start_command("serve", "index", "--", *command, cwd=job.directory)
-    try:
-        assert parent.stdout.readline() == "ready\n"
-        process = pool.start_command(*job.format_arguments("--parent=index"), cwd=job.directory)
-        wait_until((tmp_path / "waiting").exists, timeout_seconds=120)
-        if fault == "no_quorum":
-            pool.inject_fault("store0,store1", "pause")
-            (tmp_path / "waiting").rmdir()
-            assert any("waiting to compare" in line for line in process.stderr)
-            pool.inject_fault("store0,store1", "resume")
-        else:
-            parent.terminate()
-            parent.wait(timeout=120)
-            (tmp_path / "waiting").rmdir()
-        _, stderr = process.communicate(timeout=120)
-        assert process.returncode == 1 and "differs between" in stderr, stderr
-    finally:
-        parent.kill()
 
 
 def test_job_waits_for_a_daemon_that_is_down_at_the_fork_point(create_pool, tmp_path):
@@ -73,26 +38,6 @@ def test_job_waits_for_a_loading_parent_across_a_daemon_restart(create_pool, tmp
         assert process.returncode == 0, stderr
     finally:
         parent.kill()
-
-
-@pytest.mark.parametrize("clone_text, expected_status", [("current", 0), ("outdated", 1)])
-def test_files_of_a_lost_container_are_compared(shared_pool, tmp_path, clone_text, expected_status):
-    """The task's file has a name that leads to another file for the command."""
-    for directory, text in zip(create_local_indexes(tmp_path), (clone_text, "current")):
-        (directory / "data").write_text(text)
-    script = f'cd {tmp_path} && echo $$ >pid && exec "$@"'
-    command = ["unshare", "-m", "sh", "-c", script, "sh", sys.executable, "-c", LATE_READER, "{}"]
-    job = MapJob(tmp_path / "parent", command, READS, clone_count=1)
-    job.input_names = [str(job.directory / "reads1")]
-    process = shared_pool.start_command(*job.format_arguments(), cwd=job.directory)
-    wait_until((tmp_path / "waiting").exists, timeout_seconds=120)
-    pid = int((tmp_path / "pid").read_text())
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not os.path.exists(f"/proc/{pid}/root"))
-    (tmp_path / "waiting").rmdir()
-    _, stderr = process.communicate(timeout=120)
-    assert process.returncode == expected_status, stderr
-    assert ("differs between" in stderr) == (expected_status == 1)
 
 
 def test_resident_job_keeps_its_clones_until_the_commit(shared_pool, tmp_path):

@@ -63,7 +63,10 @@ absl::StatusOr<std::filesystem::path> ResolveGuestPath(pid_t tid, const std::fil
     }
     const std::filesystem::path& name = components.front();
     if (name.empty() || name == ".") continue;
-    resolved_path = name == ".." ? resolved_path.parent_path() : resolved_path / name;
+    // As in the kernel, "missing/.." leads nowhere.
+    const bool is_parent =
+        name == ".." && OpenWithoutLinks(view.root.Get(), resolved_path, O_PATH | O_DIRECTORY).ok();
+    resolved_path = is_parent ? resolved_path.parent_path() : resolved_path / name;
     if (components.size() == 1 && !follows_last_link) break;
     const std::filesystem::path target = ReadLink(view.root.Get(), view.inner_tid, resolved_path);
     if (target.empty()) continue;
