@@ -24,3 +24,8 @@ the old code. `DaemonAndInitEndIfTheDaemonIsKilledInItsOwnRead` hangs without in
 
 **Regression, kept** (`killed_daemon_of_paused_host_never_exits`, found by a tester (a model), area `rcluster`; an expected failure). A stopped init process keeps `/dev/fuse` open, so a killed
 daemon that was reading a served file for a nested fork exits only once init continues or is killed. The read errors were worse: that tester saw them in about half of 49 episodes before the fix, and in none of 82 after it.
+
+**A second attempt.** The clone's reference ring now holds a descriptor of each FUSE connection, so the connection lives as long as any process of the clone, and a later call blocks.
+The kernel still aborts the requests that the server had already read, once the last copy of the server's descriptor closes. The ring cannot hold that one: a killed process waits for such
+a request, and so would never release the ring. A buffered read repeats its request and blocks, but a lookup returns the error. The new case of
+`test_child_ends_before_it_sees_a_failed_read_of_a_served_file`, with 16 readers, also passed on 0.5.0 in both runs, so it has not shown the race.
