@@ -49,10 +49,10 @@ DELAY_SCRIPT = """
 for name in before after; do
   ip tuntap add $name mode tap
   ip link set $name address $(ip -brief link show eth0 | awk '{print $3}') txqueuelen 10000 up
-  vde_switch --hub --nostdin --sock "$0/$name" --tap $name &
+  sleep infinity | vde_switch --hub --sock "$0/$name" --tap $name >/dev/null &
 done
 sleep 1
-sleep infinity | wirefilter --vde-plug "$0/before:$0/after" --delay 1 >/dev/null &
+sleep infinity | wirefilter -v "$0/before:$0/after" -d 1 >/dev/null &
 sleep 1
 nft 'add table netdev delay; add chain netdev delay input { type filter hook ingress device eth0
   priority 0; }; add rule netdev delay input fwd to before'
