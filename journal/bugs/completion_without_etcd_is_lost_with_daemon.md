@@ -20,3 +20,5 @@ owner's confirmation cannot be read: after 5 minutes without its host, after a b
 the fork that a job has replaced after a restart of its daemon.
 
 **Tests.** `test_outcome_that_is_lost_with_its_daemon_is_unknown`. `check_job_state` no longer excuses `failed` for a successful job.
+`check_commands` at first compared only "succeeded or not", so it took `unknown` and `failed` for each other. It now has a set of allowed states: `unknown` needs a
+standalone queue and a fault or delay of etcd or of the fork's hosts, and a completed queue whose daemon was lost must not be `failed`, unless its clones had ended first or were killed.

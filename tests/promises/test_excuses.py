@@ -162,12 +162,38 @@ def test_queue_ends_its_clones_only_2_s_after_the_last_output():
     assert_boundary("check_failure_has_cause", events, *queues)
 
 
+def describe_unknown_fork(is_ordered=True, **call):
+    return describe_fork(report={"state": "unknown"}, is_ordered=is_ordered, **call)
+
+
 def test_completed_queue_is_listed_as_unknown_only_if_its_daemon_ended():
-    events = describe_fork(is_ordered=True) + describe_completed_queue(41)
+    events = describe_unknown_fork() + describe_completed_queue(41)
     assert_boundary("check_commands", events, [PARENT_LOSS], [describe_fault("parent", "pause")])
 
 
-def test_successful_job_is_listed_as_failed_only_if_its_daemon_ended():
+def test_completed_queue_whose_daemon_ended_is_not_listed_as_failed():
+    events = [*describe_completed_queue(41), PARENT_LOSS]
+    histories = (describe_unknown_fork() + events, describe_fork(is_ordered=True) + events)
+    assert_boundary("check_commands", [], *histories)
+
+
+@pytest.mark.parametrize("call", [{"is_ordered": False}, {"stdout_is_result": True}])
+def test_fork_is_unknown_only_if_its_tasks_can_decide_its_state(call):
+    forks = (describe_unknown_fork(), describe_unknown_fork(**call))
+    assert_boundary("check_commands", [PARENT_LOSS], *forks)
+
+
+@pytest.mark.parametrize(
+    "unexcused",
+    [[], [describe_fault("b")], [describe_fault("parent", times=(1, 2))]],
+    ids=["no fault", "unrelated host", "fault before the fork"],
+)
+def test_incomplete_queue_is_unknown_only_by_a_fault_that_concerns_it(unexcused):
+    partition = describe_fault("a", "partition", peer="parent")
+    assert_boundary("check_commands", describe_unknown_fork(), [partition], unexcused)
+
+
+def test_successful_job_is_listed_as_unknown_only_if_its_daemon_ended():
     events = describe_job("job")
     events[-1]["report"]["state"] = "unknown"
     faults = ([describe_fault("submitter", kind, (99, 101))] for kind in ("kill-daemon", "pause"))

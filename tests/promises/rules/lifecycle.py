@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import math
 from collections.abc import Iterator
 
 from promises.history import Attempt, Event, Fork, group_events
@@ -9,6 +10,7 @@ from promises.rules.capacity import may_lack_hosts
 from promises.rules.excuses import (
     get_attempt_limit,
     has_external_cause,
+    list_parent_faults,
     may_be_killed,
     may_lack_pages_for_restart,
     may_lose_outcome,
@@ -16,6 +18,7 @@ from promises.rules.excuses import (
 )
 
 DEFAULT_RESTART_TIMEOUT_SECONDS = 60
+CONFIRMATION_TIMEOUT_SECONDS = 3  # Of the call to the queue's daemon after a clone's end.
 
 
 def _get_observations(fork: Fork) -> list[Event]:
@@ -155,25 +158,51 @@ def _may_miss_last_task(fork: Fork, close: Event, end_time: float) -> bool:
     )
 
 
+def _may_lack_confirmation(fork: Fork) -> bool:
+    """Whether a fault can have kept the queue's daemon from confirming the outcome of its tasks."""
+    faults = fork.history.faults
+    completion = fork.find_event("task_output", result=0)
+    completion_time = completion["time"] if completion else math.inf
+    end_time = max([completion_time, *(attempt.end_time for attempt in fork.attempts)])
+    end_time += fork.history.slack_seconds + CONFIRMATION_TIMEOUT_SECONDS
+    clone_hosts = [attempt.host for attempt in fork.attempts]
+    return (
+        bool(list_parent_faults(fork, end_time, clone_hosts))
+        or faults.is_store_delayed(fork.start_time, end_time)
+        or faults.is_link_delayed(fork.start_time, end_time, [fork.parent_host, *clone_hosts])
+    )
+
+
+def _list_allowed_states(fork: Fork) -> set[str]:
+    """Returns the final states that docs/commands.md allows for `fork`."""
+    have_clones_succeeded = all(a.state == "succeeded" for a in fork.final_attempts.values())
+    clone_states = {"succeeded" if have_clones_succeeded else "failed"}
+    if not fork.call["is_ordered"] or fork.call["stdout_is_result"]:
+        return clone_states
+    if _may_lack_confirmation(fork):
+        clone_states.add("unknown")
+    if not (close := fork.find_event("task_close_call")):
+        return clone_states
+    is_cancelled = fork.find_event("task_output", result=-errno.ECANCELED)
+    task_states = {"failed" if is_cancelled else "succeeded"}
+    last_call = (fork.find_events("task_output") or [close])[-1]
+    times = (last_call.get("call_time", last_call["time"]), last_call["time"])
+    if _is_final_before_queue(fork):
+        if is_cancelled or _may_miss_last_task(fork, close, times[1]):
+            return task_states | clone_states
+    is_complete = fork.find_event("task_output", result=0)
+    if not may_lose_outcome(fork.history, fork.parent_host, *times):
+        return task_states if is_complete else clone_states
+    if is_complete and not fork.find_event("kill_call"):
+        clone_states.discard("failed")
+    return task_states | clone_states | {"unknown"}
+
+
 def check_commands(fork: Fork) -> Iterator[object]:
     """The fork's state and the exit status of `flockfork wait` follow from its clones or tasks."""
     if not fork.audit or fork.audit["state"] == "running":
         return
-    verdicts = {all(attempt.state == "succeeded" for attempt in fork.final_attempts.values())}
-    is_closed = fork.find_event("task_close_call")
-    if is_closed and fork.call["is_ordered"] and not fork.call["stdout_is_result"]:
-        task_verdict = not fork.find_event("task_output", result=-errno.ECANCELED)
-        last_call = (fork.find_events("task_output") or [is_closed])[-1]
-        times = (last_call.get("call_time", last_call["time"]), last_call["time"])
-        is_decided_by_clones = _is_final_before_queue(fork) and (
-            not task_verdict or _may_miss_last_task(fork, is_closed, times[1])
-        )
-        if is_decided_by_clones or may_lose_outcome(fork.history, fork.parent_host, *times):
-            verdicts.add(task_verdict)
-        elif fork.find_event("task_output", result=0):
-            verdicts = {task_verdict}
-    has_succeeded = fork.audit["state"] == "succeeded"
-    if has_succeeded not in verdicts:
+    if fork.audit["state"] not in _list_allowed_states(fork):
         yield fork.audit
     wait_statuses = {"succeeded": 0, "failed": 1, "unknown": 3}
     for wait in fork.find_events("wait"):
