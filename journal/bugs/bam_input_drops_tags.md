@@ -18,4 +18,8 @@ Found by a tester (a model).
 A name alone does not identify a read: `bwa mem` without `-p` removes `/1` and `/2` and sets no mate flags, and lanes can repeat a name. So the bases decide first.
 A list of names alone does not identify an earlier alignment either: `XM`, `XC`, `XT` and `ts` are aligners' tags with one type, and barcodes, adapter marks or signal offsets with another.
 
+**Other output formats.** The first fix passed any output but SAM through, so the PAF of `minimap2 -y` still lacked `RX`, with status 0. The encoder now fails
+such a task and names the tags. Appending them to PAF would cover one format, and giving them to the program as comments would change the output of programs that copy headers.
+The format is known only from a task's output, so the refusal cannot precede the fork.
+
 **Test.** `test_records_keep_the_tags_of_their_reads`, and the tests that follow it.

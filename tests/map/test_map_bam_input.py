@@ -221,12 +221,30 @@ def test_lanes_can_repeat_a_name_and_the_program_can_replace_a_tag(shared_pool, 
 
 
 @pytest.mark.parametrize("command", ["cat {}", "minimap2 -x sr REF/genome.mmi {}"])
-def test_output_other_than_sam_gets_no_tags(shared_pool, tmp_path, index_directory, command):
+def test_output_other_than_sam_needs_an_input_without_tags(
+    shared_pool, tmp_path, index_directory, command
+):
     command = command.replace("REF", str(index_directory))
     job = create_tagged_job(tmp_path, command.split(), input_count=1)
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "`samtools fastq -T ML,RG,RX,XC,ts`" in result.stderr
+    job.assert_no_output_remains()
+    # The remaining tags describe an earlier alignment, which no output keeps.
+    run_script(job, "samtools view -b -x ML,RG,RX,XC,ts -o untagged.bam reads.bam")
+    job.input_names = ["untagged.bam"]
     job.run_map(shared_pool)
     expected_text = run_script(job, "samtools fastq reads.bam | " + command.format("-"))
     assert job.output_path.read_text() == expected_text != ""
+
+
+def test_empty_output_loses_tags_only_with_collected_files(shared_pool, tmp_path):
+    job = create_tagged_job(tmp_path, ["sed", "-n", "w reads.fq", "{}"], input_count=1)
+    options = ["--allow-split-dependence", "--collect-directory=parts"]
+    result = job.run_map(shared_pool, *options, check=False)
+    assert result.returncode == 1 and "`samtools fastq -T ML,RG,RX,XC,ts`" in result.stderr
+    job.command = ["sed", "d", "{}"]
+    job.run_map(shared_pool, "--allow-split-dependence")
+    assert job.output_path.read_text() == ""
 
 
 def test_job_that_would_lose_tags_is_refused(shared_pool, tmp_path, index_directory):
@@ -234,6 +252,8 @@ def test_job_that_would_lose_tags_is_refused(shared_pool, tmp_path, index_direct
     assert "which matches no read" in job.run_map(shared_pool, check=False).stderr
     job.command = ["STAR", "--genomeDir", str(index_directory / "star"), "--readFilesIn", "{}"]
     assert "use --outStd SAM" in job.run_map(shared_pool, check=False).stderr
+    write_tagged_bam(job, "reads.bam", [("r", 4, "ACGT", [])])  # Only the header has a read group.
+    assert "STAR writes alignments to" in job.run_map(shared_pool, check=False).stderr
     job.assert_no_output_remains()
 
 

@@ -47,9 +47,11 @@ class OutputEncoding {
     *request_.mutable_read_extraction() = std::move(extraction);
   }
 
-  // Makes SAM output keep the tags of BAM lanes, and their `read_group_lines`.
-  void EnableBamInput(const std::vector<std::string>& read_group_lines) {
+  // Makes SAM output keep the tags of BAM lanes, and their `read_group_lines`. A task that has tags
+  // fails if it writes other text, or with `collects_files`, no text.
+  void EnableBamInput(const std::vector<std::string>& read_group_lines, bool collects_files) {
     request_.set_keeps_input_tags(true);
+    request_.set_collects_files(collects_files);
     for (const std::string& line : read_group_lines) request_.add_input_read_group_lines(line);
   }
 

@@ -97,6 +97,10 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
     FF_ASSIGN_OR_RETURN(task_text, ReadTaskText(request));
     if (!IsSamRequest(request) &&
         !(request.keeps_input_tags() && StartsWithSam(parent_text, *task_text))) {
+      // An empty output can be SAM without a header and without aligned reads.
+      if (!task_text->empty() || request.collects_files()) {
+        FF_RETURN_IF_ERROR(TagRestorer(tagged_reads).CheckHasNoTags());
+      }
       return EncodeText(request, parent_text, *task_text, output);
     }
   }

@@ -1,9 +1,11 @@
 #include "genomics/encoder/tag_restorer.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <htslib/sam.h>
 
 #include <charconv>
+#include <set>
 #include <unordered_set>
 
 #include "genomics/alignments/tagged_reads.h"
@@ -87,6 +89,24 @@ absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
     selected_tags.append("\t").append(tag);
   }
   return selected_tags;
+}
+
+absl::Status TagRestorer::CheckHasNoTags() const {
+  std::set<std::string> tag_names;
+  for (const auto& [read_name, reads] : reads_by_name_) {
+    for (const Read& read : reads) {
+      for (std::string_view tags = read.tags; !tags.empty();) {
+        const std::string_view tag = TakeField(tags, '\t');
+        if (!DescribesAlignment(tag)) tag_names.emplace(tag.substr(0, 2));
+      }
+    }
+  }
+  if (tag_names.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "cannot keep the tags of the BAM input: the program's standard output is not SAM; use "
+      "--outStd SAM for STAR or -a for minimap2, or convert the input with `samtools fastq -T %s` "
+      "to pass the tags to the program, or without -T to drop them",
+      absl::StrJoin(tag_names, ",")));
 }
 
 // Mates share a name, a program that treats them as single reads sets no flag for them, and lanes

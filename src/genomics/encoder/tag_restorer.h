@@ -19,6 +19,9 @@ class TagRestorer {
   // order. Fails if the record's read cannot be identified.
   absl::StatusOr<std::string> SelectTags(const SamFields& record, bool keeps_read_group);
 
+  // For a task whose output is not SAM. Fails if a read has a tag that SAM output would keep.
+  absl::Status CheckHasNoTags() const;
+
  private:
   struct Read {
     std::string_view tags;  // Separated by tabs.

@@ -67,7 +67,7 @@ absl::Status CommandJobIo::StartMerge() {
   });
   options.has_bam_input = !bam_paths.empty();
   FF_ASSIGN_OR_RETURN(std::vector<std::string> read_group_lines, ListBamReadGroups(bam_paths));
-  if (options.has_bam_input) encoding_.EnableBamInput(read_group_lines);
+  if (options.has_bam_input) encoding_.EnableBamInput(read_group_lines, options.collects_files);
   options.has_read_groups = !options_.read_group_values.empty();
   if (options.collects_files || !program_.merge_plan().files().empty())
     queue_.EnableFileCollection(options.collects_files);
