@@ -113,6 +113,18 @@ def test_program_with_a_profile_needs_no_option(
     assert_output_of_plain_run(run_map(shared_pool, job), job)
 
 
+@pytest.mark.parametrize("header", ["", " \t", "\r", "?5"])
+def test_blastn_needs_a_name_for_every_query(shared_pool, tmp_path, index_directory, header):
+    records = ["> {}\n{}\n".format(*record[1:].split()) for record in MATES[0]]
+    records[-2] = f">{header}\nACGT\n"
+    command = f"blastn -subject {index_directory}/genome.fa -query {{}} -outfmt 6"
+    job = MapJob(tmp_path, command.split(), (records,))
+    result = run_map(shared_pool, job)
+    assert_refusal(result, job, "give every query a name")
+    assert '"> read' not in result.stderr
+    assert run_map(shared_pool, job, "--allow-split-dependence").returncode == 0
+
+
 def test_fastp_needs_an_explicit_poly_g_option_for_mixed_instruments(shared_pool, tmp_path):
     body = f"{'ACTA' * 20}{'G' * 20}\n+\n{'I' * 100}\n"
     records = [f"@{prefix}:{index}\n{body}" for prefix in ("A001", "M001") for index in range(600)]

@@ -268,10 +268,10 @@ absl::Status CheckRefusedFiles(const ProcessDescription& process,
   return absl::OkStatus();
 }
 
-std::vector<ConditionalRule> ListFirstNameRules(const ProcessDescription& process,
-                                                const ProfileOptions& options) {
+std::vector<ConditionalRule> ListActiveRules(RuleList rule_list, const ProcessDescription& process,
+                                             const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
-  std::vector<ConditionalRule> rules = profile.first_name_rules;
+  std::vector<ConditionalRule> rules = profile.*rule_list;
   std::erase_if(rules, [&](const ConditionalRule& rule) {
     return !FindOption(rule.exempting_option, profile, process).empty();
   });

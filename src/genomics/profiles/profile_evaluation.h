@@ -72,8 +72,10 @@ absl::Status CheckRefusedFiles(const ProcessDescription& process,
                                std::span<const std::string> open_paths,
                                const ProfileOptions& options);
 
-// Returns the profile's first_name_rules from which no option of `process` exempts it.
-std::vector<ConditionalRule> ListFirstNameRules(const ProcessDescription& process,
-                                                const ProfileOptions& options);
+using RuleList = std::vector<ConditionalRule> ProgramProfile::*;
+
+// Returns the rules in the profile's `rule_list` from which no option of `process` exempts it.
+std::vector<ConditionalRule> ListActiveRules(RuleList rule_list, const ProcessDescription& process,
+                                             const ProfileOptions& options);
 
 }  // namespace flockfork

@@ -51,7 +51,7 @@ std::vector<ConditionalRule> ReadRules(TableReader& reader, const std::string& n
     const std::string prefix = absl::StrCat(name, ".", key, ".", label, ".");
     ConditionalRule& rule = rules.emplace_back();
     ReadRequiredString(reader, prefix + "glob", rule.glob);
-    ReadRequiredString(reader, prefix + "unless_option", rule.exempting_option);
+    reader.ReadString(prefix + "unless_option", rule.exempting_option);
     ReadRequiredString(reader, prefix + "reason", rule.reason);
   }
   return rules;
@@ -80,6 +80,7 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   }
   profile.refused_files = ReadRules(reader, name, "refused_files");
   profile.first_name_rules = ReadRules(reader, name, "first_name");
+  profile.refused_headers = ReadRules(reader, name, "refused_headers");
   return profile;
 }
 

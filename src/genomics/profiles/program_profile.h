@@ -36,6 +36,8 @@ struct ProgramProfile {
   std::vector<ConditionalRule> refused_files;  // The globs match paths that are open at the fork.
   // The program selects a mode by whether the name of its first read matches the glob.
   std::vector<ConditionalRule> first_name_rules;
+  // The globs match a record's header line without its first character.
+  std::vector<ConditionalRule> refused_headers;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
   // Other options whose dependence on the cuts a sample can miss.

@@ -101,7 +101,10 @@ absl::Status CommandJobIo::SubmitTasks() {
   RepeatedNameCheck name_check;
   for (bool is_last = false; !is_last;) {
     FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
-    if (!options_.allow_split_dependence) FF_RETURN_IF_ERROR(first_name_check.AddTask(task));
+    if (!options_.allow_split_dependence) {
+      FF_RETURN_IF_ERROR(first_name_check.AddTask(task));
+      FF_RETURN_IF_ERROR(CheckRefusedHeaders(program_, task));
+    }
     if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
     if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
     if (!task.is_last) has_several_tasks_ = true;

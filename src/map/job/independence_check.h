@@ -12,6 +12,12 @@ namespace flockfork {
 // The error for a `program` that no profile vouches for, in a job without --assume-independent.
 absl::Status MakeUnlistedCommandError(const proto::ProgramDescription& program);
 
+// Returns the header lines of a task's normalized FASTA or FASTQ `text`.
+std::vector<absl::string_view> ListHeaderLines(const std::string& text);
+
+// Fails if the header of a record of `task` is among the refused_headers of `program`.
+absl::Status CheckRefusedHeaders(const proto::ProgramDescription& program, const InputTask& task);
+
 // Applies the first_name_rules of `program` to consecutive tasks.
 class FirstNameCheck {
  public:

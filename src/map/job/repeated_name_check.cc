@@ -1,19 +1,15 @@
 #include "map/job/repeated_name_check.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
+
+#include "map/job/independence_check.h"
 
 namespace flockfork {
 
 absl::Status RepeatedNameCheck::AddTask(const InputTask& task) {
   FF_ASSIGN_OR_RETURN(const auto texts, DecodeTaskPayload(task.payload.JoinParts()));
-  const bool is_fastq = texts[0].starts_with('@');
   std::vector<uint64_t> new_hashes;
-  size_t line_index = 0;
-  for (const absl::string_view line : absl::StrSplit(texts[0], '\n')) {
-    const bool is_header = is_fastq ? line_index++ % 4 == 0 : absl::StartsWith(line, ">");
-    if (!is_header || line.empty()) continue;
+  for (const absl::string_view line : ListHeaderLines(texts[0])) {
     const absl::string_view name = line.substr(0, line.find_first_of(" \t")).substr(1);
     const uint64_t hash = std::hash<std::string_view>()({name.data(), name.size()});
     if (hashes_.contains(hash)) {

@@ -132,11 +132,15 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   }
   program.set_is_nondeterministic(std::ranges::count(parent.arguments, "--non-deterministic") > 0 ||
                                   !DescribeKnownDependence(parent, options).empty());
-  for (const ConditionalRule& rule : ListFirstNameRules(parent, options)) {
-    proto::ProgramDescription::FirstNameRule& message = *program.add_first_name_rules();
-    message.set_glob(rule.glob);
-    message.set_reason(rule.reason);
-  }
+  const auto add_rules = [&](RuleList rule_list, auto& messages) {
+    for (const ConditionalRule& rule : ListActiveRules(rule_list, parent, options)) {
+      proto::ProgramDescription::InputRule& message = *messages.Add();
+      message.set_glob(rule.glob);
+      message.set_reason(rule.reason);
+    }
+  };
+  add_rules(&ProgramProfile::first_name_rules, *program.mutable_first_name_rules());
+  add_rules(&ProgramProfile::refused_headers, *program.mutable_refused_headers());
   program.set_is_split_safe(IsSplitSafeCommand(parent, options));
   if (program.is_split_safe()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
