@@ -59,3 +59,5 @@ a loaded 32-vCPU machine with Linux 7.3:
 - Deleting the comparison of opened files brought back a mixed output for an index that is replaced on a shared file system during the job. Each worker now compares its own tasks' reads, from
   the shim's log. fanotify would also see static programs, but not a replaced symbolic link, and it would touch every shared mount at the start of each task.
 - The guard recorded a deletion before the kernel ran it, so the parent deleted a file that the task had restored, or had failed to delete. The upper layer now has to confirm it.
+- STAR and kraken2 ignore `ENOSPC`, so a full disk gave 2,814 of 6,000 records with status 0. Layers in memory would not hold a large output. The daemon now checks the disk wherever a process
+  publishes or frees something. It misses a disk that another program fills and empties between two checks.

@@ -35,7 +35,7 @@ TEST(GuestConnectionTest, NamesBothVersionsOfAMismatch) {
   const absl::Status status = ConnectGuest(uint32_t{7}).ReceiveRequest().status();
   EXPECT_EQ(GetGuestErrorNumber(status), EPROTO);
   EXPECT_THAT(std::string(status.message()),
-              testing::HasSubstr("version 7 and flockforkd version 3"));
+              testing::HasSubstr("version 7 and flockforkd version 4"));
 }
 
 TEST(GuestConnectionTest, IncompleteRequestTimesOutAndCannotBeCompletedLater) {

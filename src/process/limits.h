@@ -8,7 +8,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kDescriptorFormatVersion = 5;
+inline constexpr uint32_t kDescriptorFormatVersion = 6;
 inline constexpr size_t kMaxDescriptorBytes = size_t{32} << 20;
 
 inline constexpr int kMaxThreadCount = 4096;

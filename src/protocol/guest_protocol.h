@@ -10,7 +10,7 @@
 
 namespace flockfork::guest_protocol {
 
-inline constexpr uint32_t kVersion = 3;
+inline constexpr uint32_t kVersion = 4;
 inline constexpr char kSocketPathVariable[] = "FLOCKFORK_SOCKET";
 inline constexpr char kCloneHostsVariable[] = "FLOCKFORK_CLONE_HOSTS";
 inline constexpr char kDefaultSocketPath[] = "/run/flockfork/guest.sock";

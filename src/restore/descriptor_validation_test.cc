@@ -20,7 +20,7 @@ TEST(DescriptorValidationTest, AcceptsAConsistentDescriptor) {
 TEST(DescriptorValidationTest, NamesTheViolatedCondition) {
   // Text to merge into the valid descriptor, and a part of the expected message.
   const std::pair<const char*, const char*> cases[] = {
-      {"format_version: 1", "format version 1 and this host reads version 5"},
+      {"format_version: 1", "format version 1 and this host reads version 6"},
       {"uid: 1001", "uid == owner_uid"},
       {"calling_tid: 51", "calling_tid"},
       {"threads { tid: 50 }", "tids.insert"},

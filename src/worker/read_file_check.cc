@@ -19,6 +19,11 @@ struct FirstRead {
   bool is_shared = false;  // The worker saw that version too, so it was no private copy.
 };
 
+struct FirstReads {
+  absl::Mutex mutex;
+  std::map<std::string, FirstRead> by_path ABSL_GUARDED_BY(mutex);
+};
+
 bool IsVolatilePath(const std::string& path) {
   constexpr const char* kPrefixes[] = {"/proc/", "/run/", "/sys/"};
   return std::ranges::any_of(kPrefixes,
@@ -30,10 +35,9 @@ absl::Status CheckVersion(const std::string& path, const SizeAndTime& version) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0) return absl::OkStatus();  // It was temporary.
   const bool is_shared = version == SizeAndTime(status.st_size, ToNanoseconds(status.st_mtim));
-  static absl::Mutex mutex(absl::kConstInit);
-  static auto& first_reads = *new std::map<std::string, FirstRead>;
-  const absl::MutexLock lock(&mutex);
-  const FirstRead& first = first_reads.insert({path, {version, is_shared}}).first->second;
+  static auto& reads = *new FirstReads;
+  const absl::MutexLock lock(&reads.mutex);
+  const FirstRead& first = reads.by_path.insert({path, {version, is_shared}}).first->second;
   if (first.version == version || (!is_shared && !first.is_shared)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "each task opens ", path,
@@ -49,7 +53,7 @@ absl::Status CheckReadFiles(int log_fd) {
     if (entry.access == FileAccess::kChange) {
       changed_paths.insert(std::move(path));
     } else if (entry.access == FileAccess::kRead && !IsVolatilePath(path)) {
-      reads.insert({std::move(path), {entry.version.size_bytes, entry.modification_time_ns}});
+      reads.insert({path, {entry.version.size_bytes, entry.modification_time_ns}});
     }
   }));
   for (const auto& [path, version] : reads) {

@@ -3,6 +3,7 @@
 import sys
 
 import pytest
+from file_views import run_view_pool
 from local_pool import wait_until
 
 MAP = ["map", "--clones=2", "--fork-timeout-ms=60000", "--input=reads.fa", "--output=-"]
@@ -83,3 +84,12 @@ def test_static_helper_uses_and_deletes_collected_files(view):
     program = format_program(f"assert os.system('{script}') == 0")
     view.run_flockfork(*MAP, *OPTIONS, "--collect-directory=parts", "--", *program, "{}")
     assert view.run_script("ls job; ls parts/*; cat parts/*/*") == "listing\ncopy\nlisting\n"
+
+
+def test_task_that_ignores_a_full_disk_fails(run_pool):
+    with run_view_pool(run_pool, 2, disk_mib=300) as view:
+        view.run_script(SETUP)
+        program = format_program("os.system('f=$(mktemp); cat /dev/zero >$f; seq 9 >out; rm $f')")
+        options = [*OPTIONS, "--collect-directory=parts", "--max-attempts=1"]
+        result = view.run_flockfork(*MAP, *options, "--", *program, "{}", check=False)
+        assert result.returncode == 1 and "data_directory has been full" in result.stderr

@@ -47,6 +47,7 @@ FileChanges::FileChanges(const ProcessView& view, const proto::Credentials& cred
 }
 
 absl::StatusOr<FileDecision> FileChanges::RecordRemoval(pid_t tid, const FileOperation& operation) {
+  view_.layers.CheckDiskSpace().IgnoreError();  // The check at the exit then fails too.
   const std::string path = operation.path;
   if (policy_->IsTemporaryPath(path)) return FileDecision::kAllow;
   const bool is_private = view_.IsPrivatePath(path);

@@ -144,6 +144,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
 absl::Status RestoredProcess::VerifyInheritedState() const {
   absl::Status status = process_->CheckReopenedFiles();
   status.Update(memory_->DetectForeignCollapse());
+  status.Update(GetView().layers.CheckDiskSpace());
   if (status.ok()) return status;
   status = absl::AbortedError(status.message());  // Another attempt can succeed.
   if (on_paging_failure_) on_paging_failure_(status);

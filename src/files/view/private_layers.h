@@ -36,7 +36,7 @@ class PrivateLayers {
 
   // The layers are stored in `directory`, which does not exist yet. If its file system cannot hold
   // them, they are in memory.
-  explicit PrivateLayers(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit PrivateLayers(std::filesystem::path directory);
   PrivateLayers(const PrivateLayers&) = delete;
   ~PrivateLayers();
 
@@ -48,6 +48,10 @@ class PrivateLayers {
   // Returns null if no call of MountOverlay has had these arguments.
   const Layer* FindLayer(const std::string& view_path, bool is_served) const;
 
+  // Fails if a write can have got ENOSPC, which some programs ignore. It knows only the times at
+  // which any layers were checked, so call it before their files are deleted.
+  absl::Status CheckDiskSpace() const;
+
   // Marks the layer of a process with one overlay, so that it can outlast the daemon.
   void RecordOwner(const std::string& owner) const;
   // Takes over the directory from an earlier daemon. Returns its owner, or an empty string.
@@ -58,6 +62,7 @@ class PrivateLayers {
 
  private:
   const std::filesystem::path directory_;
+  const uint64_t initial_full_count_;
   bool has_directory_ = false;
   std::vector<Layer> layers_;
 };

@@ -17,7 +17,7 @@
 
 namespace flockfork::map_protocol {
 
-inline constexpr uint32_t kVersion = 5;
+inline constexpr uint32_t kVersion = 6;
 
 enum class Operation : uint32_t {
   // Reply: the ProcessPolicy of the calling process. A refused process gets no reply.
