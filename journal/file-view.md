@@ -61,3 +61,5 @@ a loaded 32-vCPU machine with Linux 7.3:
 - The guard recorded a deletion before the kernel ran it, so the parent deleted a file that the task had restored, or had failed to delete. The upper layer now has to confirm it.
 - STAR and kraken2 ignore `ENOSPC`, so a full disk gave 2,814 of 6,000 records with status 0. Layers in memory would not hold a large output. The daemon now checks the disk wherever a process
   publishes or frees something. It misses a disk that another program fills and empties between two checks.
+- Tasks keep their parent's process ID, so Python's `tempfile` repeats its names in them. Refusing a name that another task of the host had used still gave a wrong output on two hosts. The shim now
+  makes the interpreter reseed it.

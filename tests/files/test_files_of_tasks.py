@@ -87,7 +87,7 @@ def test_static_helper_uses_and_deletes_collected_files(view):
 
 
 def test_task_that_ignores_a_full_disk_fails(run_pool):
-    with run_view_pool(run_pool, 2, disk_mib=300) as view:
+    with run_view_pool(run_pool, 3, disk_mib=300) as view:
         view.run_script(SETUP)
         program = format_program("os.system('f=$(mktemp); cat /dev/zero >$f; seq 9 >out; rm $f')")
         options = [*OPTIONS, "--collect-directory=parts", "--max-attempts=1"]

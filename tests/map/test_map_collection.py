@@ -349,3 +349,11 @@ def test_file_that_tasks_restore_or_fail_to_delete_stays(shared_pool, tmp_path):
     assert [path.read_text() for path in paths] == ["original"] * 2
     create_job(tmp_path, "os.system('unlink missing/../other')").run_map(shared_pool)
     assert paths[1].exists()
+
+
+def test_copy_that_replaces_a_deleted_directory_is_collected(shared_pool, tmp_path):
+    (tmp_path / "results").mkdir()
+    (tmp_path / "results/table").write_text("original")
+    job = create_job(tmp_path, "os.system('cp -a results new; rm -r results; mv new results')")
+    job.run_map(shared_pool, "--collect-directory=parts")
+    assert (tmp_path / "parts/000000/table").read_text() == "original"

@@ -258,3 +258,10 @@ def test_shared_file_that_tasks_open_must_not_change(shared_pool, tmp_path, stat
     subprocess.run(["ln", "-sfn", "new", tmp_path / "index"], check=True)
     _, stderr = process.communicate(READ_TEXT, timeout=120)
     assert process.returncode == 1 and "has changed during the job" in stderr
+
+
+def test_python_tasks_have_different_temporary_names(shared_pool, tmp_path):
+    job = create_job(tmp_path, "print(tempfile.mktemp())", "import tempfile; tempfile.mktemp()")
+    job.run_map(shared_pool, "--allow-split-dependence")
+    names = {line for line in job.read_output_lines() if "/tmp" in line}
+    assert len(names) == job.read_report()["task_count"] > 1

@@ -200,7 +200,7 @@ absl::Status FileChanges::VisitEntry(const PrivateLayers::Entry& entry, Visitor 
     // A link or a change of its mode also copies a file to the upper layer.
     const std::optional<struct stat> original = FindOriginal(entry.path);
     if (original.has_value() && !is_replaced_by_path_.contains(entry.path) &&
-        original->st_size == status.st_size &&
+        !removed_inodes_by_path_.contains(entry.path) && original->st_size == status.st_size &&
         GetTimeKey(original->st_mtim) == GetTimeKey(status.st_mtim)) {
       return absl::OkStatus();
     }

@@ -26,6 +26,7 @@
 #include "map/shim/process_restart.h"
 #include "map/shim/runtime/clone_marker.h"
 #include "map/shim/runtime/private_heap.h"
+#include "map/shim/runtime/python_names.h"
 #include "map/shim/runtime/unwinder.h"
 #include "map/shim/sandbox_check.h"
 #include "map/shim/shared_segments.h"
@@ -325,6 +326,7 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   RetainInheritedBlocks();
   clone_pid_ = getpid();
   MarkProcessAsClone();
+  ReseedPythonTemporaryNames();
   auto* const channel = new WorkerChannel(ff_get_process_channel(cluster));
   channel_ = channel;
   is_forking_ = false;
