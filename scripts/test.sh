@@ -150,7 +150,9 @@ for stage in "${stages[@]}"; do
       ;;
     emulated)
       start_background_job emulated-long "" scripts/emulator/run-tests.sh long
-      enqueue_batch_job emulated-short scripts/emulator/run-tests.sh short
+      # The shards end at different times, so later batch jobs do not wait for them.
+      start_background_job emulated-short "$last_batch_job" \
+        nice -n 19 scripts/emulator/run-tests.sh short
       ;;
   esac
 done
