@@ -54,7 +54,8 @@ function(flockfork_add_test name)
   math(EXPR last_index "${arg_SHARD_COUNT} - 1")
   foreach(index RANGE ${last_index})
     add_test(NAME ${name}_${index} COMMAND ${name}_test)
-    set_tests_properties(${name}_${index} PROPERTIES
+    # CTest starts the highest cost first, and the simulator's last shards are the longest tests.
+    set_tests_properties(${name}_${index} PROPERTIES COST ${index}
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${arg_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()

@@ -78,8 +78,9 @@ User seconds of clang-tidy:
 - **Chosen: one pytest worker for two cores** instead of four. At that ratio no test failed by a timeout.
 - **Chosen: one queue of jobs at idle priority,** in the order in which the stages need them. The short
   emulated tests start after its builds, because their clock counts instructions. The simulator's tests under sanitizers
-  run beside it on a quarter of the cores. The gains of these were not measured separately.
-- Longest tests first, or work stealing, was expected to matter. But the longest test takes 78 s, and six
+  run beside it on a quarter of the cores, longest first: they take from 20 s to more than 320 s.
+  The gains of these were not measured separately.
+- Longest pool tests first, or work stealing, was expected to matter. But the longest test takes 78 s, and six
   workers ended within 140 s of each other, while the queue uses the idle cores. Debian's xdist 3.1 has no
   work stealing.
 - More shared pools: all fixtures together take 243 s of the 5,700. Pools that a test starts itself were
