@@ -381,6 +381,9 @@ def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
     command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
     for host in starting_hosts:
         start_logged_command(pool, host, command)
+    # A majority accepts writes before the other members have joined.
+    for host in starting_hosts if is_new_cluster else ():
+        wait_until(lambda: pool.run_etcdctl(host, "put", "joined", host, check=False))
 
 
 def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
