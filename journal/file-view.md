@@ -44,6 +44,32 @@ a loaded 32-vCPU machine with Linux 7.3:
 - The reader reports what the parent may do with each file. If that differs from the mode, the view shows an ACL with this one user.
 - A failure ends the attempt before the call returns, because programs take `EIO` from `stat` for an absent file.
 
+## Speed
+
+The final figures are in [docs/performance.md](../docs/performance.md#served-files). Three targets are missed. Ratios of `import pandas` to its local time, from single runs on a loaded machine:
+
+| | Warm | Warm, 1.3 ms | Cold, 1.3 ms |
+|---|---|---|---|
+| Target | 1.3 | | 3 |
+| Indexes of subdirectories and sibling files prefetched | 2.3–2.4 | 3.3 | 4.6 |
+| Also learned reads, subpackages, and whole files up to 4 MiB | | 1.7 | 4.2 |
+| Also 200 µs of polling in the FUSE thread | | 1.5 | 3.9 |
+| 100 µs of polling (chosen) | 1.8 | 1.6 | 4.6 |
+| The same on an idle machine, median of three | 2.1 | 2.0 | 5.6 |
+
+`wirefilter` on pipes lost packets in the first three rows. A cache on tmpfs did not help the cold case. In the warm case, the clone itself used about 0.7 s of CPU, against 0.4 s
+of wall time locally, so prefetching alone cannot reach the target. Untried: one FUSE connection for each user, whose kernel caches would outlast a fork.
+
+Fan-out to 64 clones should take 1.15 copies, and took 3.35, 1.20, 10.74 and 23.52, in 15 to 43 s. Two further runs were ended after 43 and 52 s. The cause is not known. A guess: holders that
+wait for the one disk exceed their timeouts, are excluded, and leave their receivers to the parent's host.
+
+The main job (2 million pairs to sorted BAM, 16 clones, 1 Gbit/s, three alternating runs, equal records), in seconds:
+
+| | 0.5.0 | Shared mounts | Served mounts |
+|---|---|---|---|
+| Cold | 16.37, 14.88, 14.44 | 14.39, 14.53, 14.61 | 15.29, 13.30, 14.80 |
+| Warm | 12.81, 13.01, 13.13 | 12.85, 13.02, 12.57 | 14.43, 11.55, 13.39 |
+
 ## Not done
 
 - Nothing limits the size of a clone's private writes, other than the disk.
