@@ -89,3 +89,18 @@ User seconds of clang-tidy:
   coverage hooks to the simulator's tests. It was not tried.
 - The short emulated tests are probably the largest part, and nothing has made them cheaper yet. They are 207
   tests in each of two modes, and the first three of a shard took about five minutes, boot included.
+
+## A cold run on 32 cores
+
+The target of 20 minutes is missed. With an empty compiler cache, the build ended at 167 s, the unit tests at 215 s, the pool tests at 674 s, and the sanitizers and fuzzers at 961 s.
+The run was ended at 28 minutes, with four of the 30 short emulated shards left. Those shards start after the instrumented builds, and take 580 to 800 s each.
+
+| Job | CPU seconds |
+|---|---|
+| Short emulated tests, estimated from their wall times | 20,000 |
+| Three instrumented builds | 6,117 |
+| Linters | 3,585 |
+| Long emulated tests | 2,018 |
+| Sanitized simulator | 1,815 |
+
+These alone fill 32 cores for over 17 minutes, before the main build and the pool tests. So no order reaches the target: the emulated tests have to become cheaper.
