@@ -242,7 +242,8 @@ def test_calls_that_time_out_during_a_pause_of_the_daemon_lose_nothing(create_po
 
 def test_job_survives_a_partition_of_the_submitting_host(create_pool):
     pool = create_pool(3, settings={"log_level": "debug"})
-    job = start_job(pool, task_count=400, task_us=10_000, pause_index=20)
+    # Both clones must have joined the queue before the pause.
+    job = start_job(pool, task_count=680, task_us=10_000, pause_index=300)
     assert job.stdout.readline() == "paused\n"
     pool.inject_fault("host0", "isolate")
     wait_until(lambda: pool.read_daemon_log("host0").count("left its task queue") == 2)
