@@ -9,7 +9,7 @@ list(REMOVE_ITEM library_sources guest_error.cc)
 flockfork_add_library(cluster
   SOURCES ${library_sources}
   LIBRARIES ff_checkpoint ff_config ff_control_proto ff_file_service_proto ff_files
-            ff_guest_error ff_map_task_proto ff_metrics ff_paging
+            ff_guest_error ff_job_file_service_proto ff_job_files ff_map_task_proto ff_metrics ff_paging
             ff_restore ff_results ff_rpc ff_slurm ff_store PkgConfig::archive)
 flockfork_add_test(cluster
   SOURCES ${test_sources} LIBRARIES ff_cluster ff_paging_testing ff_store_testing SHARD_COUNT 2)

@@ -202,6 +202,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
                                hosts,   *registry, *data_directory, *pager,    parent_history,
                                results, queue,     cgroups.get(),   &files};
   ForkTable table(context);
+  JobFileService job_files(context, table);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
   ControlService control(context, table, StartSlurmEnforcement(context, table),
@@ -222,7 +223,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
-        {&control, &parents, &results.GetRpcService(), &files.GetRpcService()},
+        {&control, &parents, &results.GetRpcService(), &files.GetRpcService(),
+         &job_files.GetRpcService()},
         [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();
         });
@@ -230,7 +232,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     const auto guest_server = UnixServer::Start(
         config.GetGuestSocketPath(), [&](UniqueFd socket, const PeerIdentity& guest) {
           GuestConnection connection(std::move(socket));
-          ServeGuestCall(context, table, tasks, *worker_mount, guest, connection);
+          ServeGuestCall(context, table, tasks, job_files, *worker_mount, guest, connection);
         });
     FF_RETURN_IF_ERROR(guest_server.status());
     FF_RETURN_IF_ERROR(LinkContainerSocket(config));

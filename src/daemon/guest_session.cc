@@ -424,15 +424,17 @@ class GuestSession {
 }  // namespace
 
 void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService& tasks,
-                    const WorkerMount& worker_mount, const PeerIdentity& peer,
-                    GuestConnection& connection) {
+                    JobFileService& job_files, const WorkerMount& worker_mount,
+                    const PeerIdentity& peer, GuestConnection& connection) {
   const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
   if (!guest.ok()) {
     const bool may_retry = absl::IsResourceExhausted(guest.status());
     return connection.SendError(guest.status(), may_retry ? guest_protocol::kMayRetry : 0);
   }
   const absl::StatusOr<guest_protocol::Request> request = connection.ReceiveRequest();
-  if (request.ok()) {
+  if (request.ok() && request->operation == Operation::kAccessJobFiles) {
+    job_files.ServeConnection(connection.GetFd(), peer.uid);
+  } else if (request.ok()) {
     GuestSession(context, table, tasks, worker_mount, *guest, connection, *request).ServeCall();
   } else if (!absl::IsDeadlineExceeded(request.status())) {
     // Without a reply, a guest that was stopped past the timeout connects again.

@@ -108,6 +108,8 @@ enum class Operation : uint32_t {
   kOpenWorkerDirectory = 40,
   // Clone only, which has lost its handle in execve(2). Reply payload: its ForkGrant.
   kGetCloneGrant = 41,
+  // Instead of a payload and a Reply, the frames of proto/job_files.proto follow.
+  kAccessJobFiles = 50,
 };
 
 // The call is one of several that form a longer wait.

@@ -104,7 +104,8 @@ std::shared_ptr<grpc::Channel> ChannelPool::GetChannel(const proto::HostReferenc
   }
   CachedChannel& cached = channels_[endpoint];
   cached.last_use_time = Clock::now();
-  if (cached.channel == nullptr || cached.incarnation != host.incarnation()) {
+  if (cached.channel == nullptr ||
+      (host.incarnation() != 0 && cached.incarnation != host.incarnation())) {
     cached.incarnation = host.incarnation();
     cached.channel = grpc::CreateCustomChannel(MakeTarget(endpoint), channel_credentials_,
                                                MakeChannelArguments(kKeepaliveIntervalMs));

@@ -29,8 +29,9 @@ class ChannelPool {
   // Fails as LoadTlsFiles does.
   static absl::StatusOr<std::unique_ptr<ChannelPool>> Create(const TlsFiles& files);
 
-  // Returns the cached channel to this incarnation of `host`. Does not block: the first call
-  // connects. A call in progress fails about 10 s after the peer stops responding.
+  // Returns the cached channel to this incarnation of `host`, or to any if that is 0. Does not
+  // block: the first call connects. A call in progress fails about 10 s after the peer stops
+  // responding.
   std::shared_ptr<grpc::Channel> GetChannel(const proto::HostReference& host);
 
   // Starts connecting to those of `hosts` that have no connection, on several cores and last host

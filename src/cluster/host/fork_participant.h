@@ -24,6 +24,7 @@ class ForkParticipant : public std::enable_shared_from_this<ForkParticipant> {
   ForkParticipant(const ClusterContext& context, std::string fork_id);
 
   const std::string& GetForkId() const { return fork_id_; }
+  SharedForkState GetForkState() const { return view_->GetState(); }
   // Returns null if the participant is ending.
   Reference AcquireReference();
   // The participant's thread. Returns when the participant has ended and released everything.

@@ -1,0 +1,56 @@
+#include "job_files/job_file_lease.h"
+
+#include "base/random.h"
+#include "base/sleep.h"
+
+namespace flockfork {
+namespace {
+
+// Readers wait for a published file until the new daemon has it again.
+constexpr Duration kPublicationCheckInterval = 500ms;
+constexpr int kRenewalsPerLifetime = 6;
+
+}  // namespace
+
+JobFileLease::JobFileLease(JobFileClient client, Duration lifetime)
+    : client_(std::move(client)),
+      lifetime_(lifetime),
+      thread_(std::bind_front(&JobFileLease::RenewPeriodically, this)) {}
+
+void JobFileLease::AddHost(const std::string& host) {
+  const absl::MutexLock lock(&mutex_);
+  hosts_.insert(host);
+}
+
+absl::StatusOr<proto::JobFileName> JobFileLease::PublishFile(int fd) {
+  FF_ASSIGN_OR_RETURN(proto::JobFileName name, client_.PublishFile(fd, GenerateRandom<uint64_t>()));
+  const absl::MutexLock lock(&mutex_);
+  published_fds_.emplace(name.file_id(), fd);
+  return name;
+}
+
+void JobFileLease::DeleteAllFiles() {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const std::set<std::string> hosts = std::exchange(hosts_, {""});
+  published_fds_.clear();
+  lock.Release();
+  client_.SetLifetime(hosts, 0s);
+}
+
+void JobFileLease::RenewPeriodically(const std::stop_token& stop_token) {
+  // A daemon that restarts knows only the default lifetime.
+  const Duration renewal_interval =
+      std::min(lifetime_, kDefaultJobFileLifetime) / kRenewalsPerLifetime;
+  for (TimePoint renewal_time; SleepUnlessStopped(kPublicationCheckInterval, stop_token);) {
+    absl::ReleasableMutexLock lock(&mutex_);
+    const std::set<std::string> hosts = hosts_;
+    const std::map<uint64_t, int> published_fds = published_fds_;
+    lock.Release();
+    for (const auto& [file_id, fd] : published_fds) client_.PublishFile(fd, file_id).IgnoreError();
+    if (Clock::now() < renewal_time) continue;
+    renewal_time = Clock::now() + renewal_interval;
+    client_.SetLifetime(hosts, lifetime_);
+  }
+}
+
+}  // namespace flockfork
