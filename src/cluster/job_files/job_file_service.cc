@@ -5,6 +5,7 @@
 #include "base/sleep.h"
 #include "cluster/host/fork_table.h"
 #include "cluster/job_files/host_resolver.h"
+#include "config/daemon_config.h"
 #include "job_files/job_file_connection.h"
 #include "job_files/job_file_store.h"
 #include "proto/job_file_service.grpc.pb.h"
