@@ -4,7 +4,7 @@ flockfork_list_sources(sources test_sources)
 flockfork_add_library(store
   SOURCES ${sources}
   LIBRARIES ff_etcd_proto ff_index_proto ff_jobs_proto ff_metrics ff_queue_proto ff_rpc
-            PkgConfig::record_checksum)
+            ff_stored_image_proto PkgConfig::record_checksum)
 
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(store_testing

@@ -93,6 +93,10 @@ ForkState MakeInitialState(const proto::ForkRecord& record, int64_t revision) {
     *member.mutable_host() = host;
   };
   add_member(record.parent_host());
+  if (!record.stored_image_id().empty()) {
+    state.members.back().set_state(proto::MemberRecord::SUCCEEDED);
+    state.members.back().set_is_handle_released(true);
+  }
   std::ranges::for_each(record.clone_hosts(), add_member);
   state.member_revisions.resize(state.members.size());
   return state;

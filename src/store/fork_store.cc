@@ -118,9 +118,11 @@ proto::ActiveFork DescribeActiveFork(const ForkRecord& record) {
   fork.set_core_count(record.requirements().core_count());
   fork.set_memory_bytes(record.requirements().memory_bytes());
   fork.set_image_bytes(record.image_bytes());
-  fork.set_parent_key(
-      std::hash<std::string>()(absl::StrCat(record.parent_host().incarnation(), "/",
-                                            record.parent_pid(), "/", record.parent_start_id())));
+  fork.set_parent_key(std::hash<std::string>()(
+      record.stored_image_id().empty()
+          ? absl::StrCat(record.parent_host().incarnation(), "/", record.parent_pid(), "/",
+                         record.parent_start_id())
+          : record.stored_image_id()));
   return fork;
 }
 

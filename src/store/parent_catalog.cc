@@ -14,10 +14,6 @@ namespace {
 constexpr char kParentPrefix[] = "/flockfork/parents/";
 constexpr size_t kMaxNameLength = 128;
 
-std::string GetParentKey(uid_t owner_uid, const std::string& name) {
-  return absl::StrCat(kParentPrefix, owner_uid, "/", name);
-}
-
 absl::Status ValidateName(const std::string& name) {
   const auto is_allowed = [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '.' || letter == '_' || letter == '-';
@@ -32,6 +28,10 @@ absl::Status ValidateName(const std::string& name) {
 }
 
 }  // namespace
+
+std::string GetParentKey(uid_t owner_uid, const std::string& name) {
+  return absl::StrCat(kParentPrefix, owner_uid, "/", name);
+}
 
 absl::StatusOr<ParentCatalog::Entry> ParentCatalog::ReadEntry(uid_t owner_uid,
                                                               const std::string& name,
@@ -60,7 +60,9 @@ absl::StatusOr<bool> ParentCatalog::WriteRecord(const proto::ParentRecord& recor
 
 absl::Status ParentCatalog::DeleteRecord(const proto::ParentRecord& record, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const Entry entry, ReadEntry(record.owner_uid(), record.name(), deadline));
-  if (entry.record.parent_id() != record.parent_id()) return absl::OkStatus();
+  if (IsDetached(entry.record) || entry.record.parent_id() != record.parent_id()) {
+    return absl::OkStatus();
+  }
   const std::string key = GetParentKey(record.owner_uid(), record.name());
   return RunOperationIf(etcd_, RequireRevision(key, entry.revision), MakeDelete(key), deadline)
       .status();

@@ -12,7 +12,12 @@
 
 namespace flockfork {
 
-// The names of resident parents. A record can outlive its parent by up to kRecordTtl. Thread-safe.
+std::string GetParentKey(uid_t owner_uid, const std::string& name);
+
+inline bool IsDetached(const proto::ParentRecord& record) { return !record.image_id().empty(); }
+
+// The names of resident parents. The record of an attached parent can outlive it by up to
+// kRecordTtl. ImageCatalog writes those of detached ones. Thread-safe.
 class ParentCatalog {
  public:
   static constexpr std::chrono::seconds kRecordTtl = 5min;
