@@ -108,7 +108,7 @@ class ConsumerSession : public TaskSession {
     const std::shared_ptr<TaskQueue> queue = queue_.lock();
     if (queue == nullptr) return RejectCall();
     if (call.operation == Operation::kReceiveOutputs) return ServeReceiveOutputs(*queue, limit);
-    if (call.operation == Operation::kSubmitTask) return ServeSubmitTask(*queue, call.size_bytes);
+    if (call.operation == Operation::kSubmitTask) return ServeSubmitTask(*queue, call);
     credit_ = {};
     reserved_input_.reset();
     if (!is_submitter_) {
@@ -140,7 +140,8 @@ class ConsumerSession : public TaskSession {
     return SendReply({.payload_bytes = sizeof credit_}, payload);
   }
 
-  absl::Status ServeSubmitTask(TaskQueue& queue, uint64_t size_bytes) {
+  absl::Status ServeSubmitTask(TaskQueue& queue, const Call& call) {
+    const uint64_t size_bytes = call.size_bytes;
     if (!credit_.ChargeTask(size_bytes)) return RejectCall();
     std::shared_ptr<Payload> input = std::move(reserved_input_);
     if (input == nullptr || input->GetSize() != size_bytes) {
@@ -148,7 +149,7 @@ class ConsumerSession : public TaskSession {
       input = queue.GetInputStore().AllocatePayload(size_bytes, /*is_required=*/true);
     }
     FF_RETURN_IF_ERROR(ReceivePayload(*input));
-    queue.AddTask(std::move(input));
+    queue.AddTask(std::move(input), TaskClass::DecodeValue(call.code));
     if (!HasBufferedCall()) queue.RunDueActions();
     return absl::OkStatus();
   }
@@ -216,14 +217,13 @@ class CloneSession : public TaskSession {
   absl::Status ServeFailTask(const Call& call) {
     static_assert(static_cast<int>(RunFailure::kCrashed) == FF_TASK_CRASHED &&
                   static_cast<int>(RunFailure::kFatal) == FF_TASK_FATAL);
-    if (call.failure > FF_TASK_FATAL || call.size_bytes > guest_protocol::kMaxErrorTextBytes) {
+    if (call.code > FF_TASK_FATAL || call.size_bytes > guest_protocol::kMaxErrorTextBytes) {
       return RejectCall();
     }
     std::string reason(call.size_bytes, '\0');
     FF_RETURN_IF_ERROR(ReceiveBytes(reason.data(), reason.size()));
     FF_RETURN_IF_ERROR(verify_clone_());
-    return SendStatus(
-        worker_.FailTask(call.task_id, static_cast<RunFailure>(call.failure), reason));
+    return SendStatus(worker_.FailTask(call.task_id, static_cast<RunFailure>(call.code), reason));
   }
 
   TaskWorker& worker_;

@@ -120,7 +120,7 @@ int ff_fail_task(ff_cluster* cluster, uint64_t task_id, ff_task_failure failure,
   if (reason == nullptr || reason[0] == '\0') reason = "ff_fail_task was called without a reason";
   const size_t size_bytes = strnlen(reason, guest_protocol::kMaxErrorTextBytes);
   return CloneCall(*cluster).Execute({.operation = Operation::kFailTask,
-                                      .failure = static_cast<uint16_t>(failure),
+                                      .code = static_cast<uint16_t>(failure),
                                       .task_id = task_id,
                                       .size_bytes = size_bytes},
                                      reason);

@@ -72,7 +72,7 @@ class SessionUse {
 };
 
 int64_t SubmitTask(const char* function_name, ff_cluster* cluster, std::span<const iovec> parts,
-                   int timeout_ms) {
+                   int timeout_ms, uint16_t task_class = 0) {
   if (const int error = CheckHandle(function_name, cluster, Role::kConsumer); error != 0)
     return error;
   const uint64_t limit_bytes = cluster->tasks.queue_id != 0 ? task_protocol::kMaxPayloadBytes
@@ -100,7 +100,8 @@ int64_t SubmitTask(const char* function_name, ff_cluster* cluster, std::span<con
                          deadline, &session.credit, sizeof session.credit);
     session.credit_expiry = Deadline(kCreditLifetimeMs);
   }
-  const Call call{.operation = Operation::kSubmitTask, .size_bytes = size_bytes};
+  const Call call{
+      .operation = Operation::kSubmitTask, .code = task_class, .size_bytes = size_bytes};
   if (error == 0) error = use.GetConnection().Send(&call, sizeof call, deadline);
   for (const iovec& part : parts) {
     if (error == 0) error = use.GetConnection().Send(part.iov_base, part.iov_len, deadline);
@@ -175,6 +176,11 @@ int64_t ff_submit_task_parts(ff_cluster* cluster, const iovec* parts, size_t par
   if (parts == nullptr && part_count > 0)
     return SetLastError(-EINVAL, "%s: parts is NULL", __func__);
   return SubmitTask(__func__, cluster, {parts, part_count}, timeout_ms);
+}
+
+int64_t ff_submit_task_of_class(ff_cluster* cluster, uint16_t task_class, const iovec* parts,
+                                size_t part_count) {
+  return SubmitTask(__func__, cluster, {parts, part_count}, /*timeout_ms=*/-1, task_class);
 }
 
 int ff_defer_task_outcome(ff_cluster* cluster) {

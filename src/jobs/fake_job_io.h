@@ -15,7 +15,6 @@ namespace flockfork {
 
 class FakeJobIo final : public JobIo, public QueueIo {
  public:
-  static constexpr uint64_t kTaskBytes = 100;
   static constexpr uint64_t kSampleTaskCount = 2;
   static constexpr uint64_t kRangeTaskCount = 3;
 
@@ -208,7 +207,8 @@ class FakeJobIo final : public JobIo, public QueueIo {
     QueueController& queue = controller.GetQueue();
     if (!controller.GetError().ok()) return false;
     if (queue.HasSentAllTasks() && queue.GetLedger().GetNextTaskId() < end_task_id_) {
-      if (queue.AddTask(kTaskBytes) + 1 == end_task_id_ && closes_tasks_) queue.CloseTasks();
+      if (queue.AddTask(/*is_urgent=*/false) + 1 == end_task_id_ && closes_tasks_)
+        queue.CloseTasks();
     } else if (queue.HasSentAllTasks() && on_submitted_) {
       std::exchange(on_submitted_, nullptr)();
     } else if (accepted_task_ids.size() == end_task_id_ && on_received_) {

@@ -79,7 +79,7 @@ class JobHistory {
     ASSERT_EQ(io_.accepted_task_ids.size(),
               io_.task_count + io_.CountOperations("check") * FakeJobIo::kSampleTaskCount +
                   io_.CountOperations("sort") * FakeJobIo::kRangeTaskCount);
-    ASSERT_EQ(io_.controller.GetQueue().GetLedger().GetPendingBytes(), 0);
+    ASSERT_FALSE(io_.controller.GetQueue().GetLedger().HasPendingTask());
     ASSERT_EQ(io_.CountOperations("commit"), 1);
     ASSERT_EQ(io_.CountOperations("abort"), 0);
     ASSERT_EQ(io_.started_operations.back(), "confirm");

@@ -26,7 +26,7 @@ class QueueController {
   TimePoint Poll(TimePoint now);
 
   // Returns the task's ID. Its input must stay available to QueueIo until its output is accepted.
-  uint64_t AddTask(uint64_t input_bytes) { return ledger_.AddTask(input_bytes); }
+  uint64_t AddTask(bool is_urgent) { return ledger_.AddTask(is_urgent); }
   void CloseTasks() { is_closed_ = true; }
 
   // Identifies the queue from which outputs can be received, if there is one.
@@ -42,6 +42,7 @@ class QueueController {
   const absl::Status& GetError() const { return error_; }
   const TaskLedger& GetLedger() const { return ledger_; }
   const std::string& GetForkId() const { return fork_id_; }  // Of the last fork.
+  bool IsClosed() const { return is_closed_; }
   bool HasStarted() const { return has_started_; }
   bool HasSentAllTasks() const { return !is_sending_ && !ledger_.HasUnsentTask(); }
   bool HasAllOutputs() const { return is_closed_ && !ledger_.HasPendingTask(); }

@@ -18,7 +18,7 @@ TEST(QueueControllerTest, NewForkGetsOnlyTheTasksWithoutAnOutput) {
   FakeJobIo io;
   StopDaemonAfterTwoOutputs(io);
   io.AdvanceTime(1h);
-  EXPECT_EQ(io.controller.GetQueue().GetLedger().GetPendingBytes(), FakeJobIo::kTaskBytes);
+  EXPECT_TRUE(io.controller.GetQueue().GetLedger().HasPendingTask());
   io.sent_task_ids.clear();
   io.is_daemon_up = true;
   io.AdvanceTime(1s);
@@ -27,6 +27,18 @@ TEST(QueueControllerTest, NewForkGetsOnlyTheTasksWithoutAnOutput) {
   EXPECT_THAT(io.accepted_task_ids, ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(io.controller.GetQueue().GetForkId(), "fork2");
   EXPECT_EQ(io.lost_queue_count, 1);
+}
+
+TEST(TaskLedgerTest, SendsUrgentTasksFirstAlsoToANewQueue) {
+  TaskLedger ledger;
+  ledger.AddTask(/*is_urgent=*/false);
+  EXPECT_EQ(ledger.TakeUnsentTask(), 0);
+  ledger.AddTask(/*is_urgent=*/false);
+  ledger.AddTask(/*is_urgent=*/true);
+  EXPECT_EQ(ledger.TakeUnsentTask(), 2);
+  ledger.ResetQueue();
+  for (const uint64_t task_id : {2, 0, 1}) EXPECT_EQ(ledger.TakeUnsentTask(), task_id);
+  EXPECT_EQ(ledger.RemoveTask(/*queue_index=*/1), 0);
 }
 
 TEST(QueueControllerTest, DropsALateOutputOfTheLostQueue) {

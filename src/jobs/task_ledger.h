@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
+#include <set>
 
 namespace flockfork {
 
@@ -12,44 +12,48 @@ namespace flockfork {
 class TaskLedger {
  public:
   // Returns the task's ID.
-  uint64_t AddTask(uint64_t input_bytes) {
-    pending_bytes_ += input_bytes;
-    input_bytes_by_task_.emplace(next_task_id_, input_bytes);
+  uint64_t AddTask(bool is_urgent) {
+    unsent_tasks_.insert({!is_urgent, next_task_id_});
     return next_task_id_++;
   }
 
   // Returns the oldest pending task that the current queue lacks, and gives it the next number.
+  // Urgent tasks come first.
   std::optional<uint64_t> TakeUnsentTask() {
     if (!HasUnsentTask()) return std::nullopt;
-    return sent_task_ids_.emplace_back(FindUnsentTask()->first);
+    const Task task = unsent_tasks_.extract(unsent_tasks_.begin()).value();
+    sent_tasks_.emplace(next_queue_index_++, task);
+    return task.id;
   }
 
   // Returns the ID of the queue's task `queue_index`, or std::nullopt if that is not pending.
   std::optional<uint64_t> RemoveTask(uint64_t queue_index) {
-    if (queue_index >= sent_task_ids_.size()) return std::nullopt;
-    const auto entry = input_bytes_by_task_.extract(sent_task_ids_[queue_index]);
-    if (entry.empty()) return std::nullopt;
-    pending_bytes_ -= entry.mapped();
-    return entry.key();
+    const auto entry = sent_tasks_.extract(queue_index);
+    return entry.empty() ? std::nullopt : std::optional(entry.mapped().id);
   }
 
   // Makes all pending tasks unsent.
-  void ResetQueue() { sent_task_ids_.clear(); }
+  void ResetQueue() {
+    for (const auto& [queue_index, task] : sent_tasks_) unsent_tasks_.insert(task);
+    sent_tasks_.clear();
+    next_queue_index_ = 0;
+  }
 
-  bool HasUnsentTask() const { return FindUnsentTask() != input_bytes_by_task_.end(); }
-  bool HasPendingTask() const { return !input_bytes_by_task_.empty(); }
-  uint64_t GetPendingBytes() const { return pending_bytes_; }
+  bool HasUnsentTask() const { return !unsent_tasks_.empty(); }
+  bool HasPendingTask() const { return HasUnsentTask() || !sent_tasks_.empty(); }
   uint64_t GetNextTaskId() const { return next_task_id_; }
 
  private:
-  std::map<uint64_t, uint64_t>::const_iterator FindUnsentTask() const {
-    return sent_task_ids_.empty() ? input_bytes_by_task_.begin()
-                                  : input_bytes_by_task_.upper_bound(sent_task_ids_.back());
-  }
+  struct Task {
+    bool can_wait = false;
+    uint64_t id = 0;
 
-  std::map<uint64_t, uint64_t> input_bytes_by_task_;
-  std::vector<uint64_t> sent_task_ids_;  // Indexed by the task's number in the current queue.
-  uint64_t pending_bytes_ = 0;
+    auto operator<=>(const Task&) const = default;
+  };
+
+  std::set<Task> unsent_tasks_;
+  std::map<uint64_t, Task> sent_tasks_;  // By the task's number in the current queue.
+  uint64_t next_queue_index_ = 0;
   uint64_t next_task_id_ = 0;
 };
 

@@ -7,6 +7,9 @@
 
 #include <cstdint>
 
+// ff_submit_task_parts with the result of TaskClass::EncodeValue. Not public API.
+extern "C" int64_t ff_submit_task_of_class(ff_cluster* cluster, uint16_t task_class,
+                                           const struct iovec* parts, size_t part_count);
 // After the last output of a queue with kAwaitConfirmationFlag: ends the clones, but leaves the
 // fork running until the confirmation. Not public API.
 extern "C" int ff_defer_task_outcome(ff_cluster* cluster);
@@ -32,7 +35,7 @@ enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which
   // replaces the session's previous one.
   kRequestCredit = 1,
-  // The input follows, and uses up credit. No reply.
+  // Reads code. The input follows, and uses up credit. No reply.
   kSubmitTask = 2,
   kCloseTasks = 3,
   // Reads timeout_ms. Reply: value is the number of OutputHeaders that follow it, each with its
@@ -42,7 +45,7 @@ enum class Operation : uint16_t {
   kClaimTask = 5,
   // Reads task_id. The output follows.
   kCompleteTask = 6,
-  // Reads task_id and failure. The reason follows.
+  // Reads task_id and code. The reason follows.
   kFailTask = 7,
   // Reads task_id and timeout_ms. Reply: value is the result of ff_wait_task_redundant.
   kWaitTaskRedundant = 8,
@@ -53,7 +56,7 @@ inline constexpr int64_t kNoTask = -1;
 
 struct Call {
   Operation operation{};
-  uint16_t failure = 0;  // An ff_task_failure.
+  uint16_t code = 0;  // An ff_task_failure, or an encoded TaskClass.
   int32_t timeout_ms = -1;
   uint64_t task_id = 0;
   uint64_t size_bytes = 0;

@@ -161,11 +161,11 @@ absl::Status TaskQueue::MakeFullDiskError() const {
                               context_.this_host.name()));
 }
 
-void TaskQueue::AddTask(std::shared_ptr<const Payload> input) {
+void TaskQueue::AddTask(std::shared_ptr<const Payload> input, TaskClass task_class) {
   const absl::MutexLock lock(&mutex_);
   if (input->IsStored()) {
     input_bytes_ += input->GetSize();
-    const uint64_t task_id = scheduler_.AddTask(input->GetSize());
+    const uint64_t task_id = scheduler_.AddTask(input->GetSize(), task_class);
     inputs_.emplace(task_id, std::move(input));
   } else {
     SetEndReason(MakeNoSpaceError(context_.this_host.name(), "input", scheduler_.GetNextTaskId(),

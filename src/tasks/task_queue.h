@@ -28,7 +28,8 @@ class TaskQueue : private TaskScheduler::Listener {
   absl::Status AcquireSubmitterRole(const WaitLimit& limit);
   void ReleaseSubmitterRole();
   absl::StatusOr<task_protocol::Credit> WaitForCredit(uint64_t input_bytes, const WaitLimit& limit);
-  void AddTask(std::shared_ptr<const Payload> input);  // It starts with RunDueActions.
+  // The task starts with RunDueActions.
+  void AddTask(std::shared_ptr<const Payload> input, TaskClass task_class);
   void CloseTasks();
   // Serves ff_defer_task_outcome.
   void DeferOutcome();

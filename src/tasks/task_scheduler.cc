@@ -22,8 +22,11 @@ constexpr uint64_t kMaxPrefetchBytes = 4 << 20;
 
 }  // namespace
 
-uint64_t TaskScheduler::AddTask(uint64_t input_bytes) {
-  tasks_.emplace_hint(tasks_.end(), next_task_id_, Task{.input_bytes = input_bytes});
+uint64_t TaskScheduler::AddTask(uint64_t input_bytes, TaskClass task_class) {
+  tasks_.emplace_hint(tasks_.end(), next_task_id_,
+                      Task{.input_bytes = input_bytes, .task_class = task_class});
+  statistics_.try_emplace(task_class.kind);
+  if (task_class.is_urgent) urgent_ids_.insert(next_task_id_);
   pending_ids_.insert(pending_ids_.end(), next_task_id_);
   return next_task_id_++;
 }
@@ -68,9 +71,12 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::CompleteRun(WorkerId worke
     Worker& other = workers_.at(other_id);
     if (other.runs.at(task_id).start_time < run->start_time) other.is_slow = true;
   }
-  if (samples_.size() == kSampleCount) samples_.pop_front();
-  samples_.push_back({now - run->start_time, execution_time, task.input_bytes, output_bytes});
-  newest_counted_start_time_ = std::max(newest_counted_start_time_, run->start_time);
+  KindStatistics& statistics = statistics_.at(task.task_class.kind);
+  if (statistics.samples.size() == kSampleCount) statistics.samples.pop_front();
+  statistics.samples.push_back(
+      {now - run->start_time, execution_time, task.input_bytes, output_bytes});
+  statistics.newest_counted_start_time =
+      std::max(statistics.newest_counted_start_time, run->start_time);
   return FinishTask(task_id, *run);
 }
 
@@ -96,6 +102,7 @@ void TaskScheduler::AddRun(WorkerId worker_id, uint64_t task_id, TimePoint now) 
   last_run_start_time_ = now;
   task.worker_ids.push_back(worker_id);
   pending_ids_.erase(task_id);
+  urgent_ids_.erase(task_id);
   running_ids_.insert(task_id);
 }
 
@@ -118,6 +125,7 @@ std::optional<TaskRun> TaskScheduler::EndRun(WorkerId worker_id, uint64_t task_i
   if (worker_ids.empty() && outcome != RunOutcome::kCounted) {
     running_ids_.erase(task_id);
     pending_ids_.insert(task_id);
+    if (task->second.task_class.is_urgent) urgent_ids_.insert(task_id);
   }
   return run;
 }
@@ -126,6 +134,7 @@ TaskScheduler::FinalRun TaskScheduler::FinishTask(uint64_t task_id, const TaskRu
   const Task task = std::move(tasks_.at(task_id));
   tasks_.erase(task_id);
   pending_ids_.erase(task_id);
+  urgent_ids_.erase(task_id);
   running_ids_.erase(task_id);
   for (const WorkerId worker_id : task.worker_ids) listener_.CancelRun(worker_id, task_id);
   return {run.start_time, task.run_count};
@@ -135,13 +144,13 @@ TimePoint TaskScheduler::StartRuns(const OutputBacklog& backlog, TimePoint now) 
   peak_blocked_bytes_ = std::max(peak_blocked_bytes_, backlog.blocked_bytes);
   if (now >= next_selection_time_) {
     next_selection_time_ = now + kSelectionInterval;
-    UpdateMedians();
+    for (auto& [kind, statistics] : statistics_) statistics.UpdateMedian();
     transfers_.UpdateRates(now);
     SelectRepeats(backlog, now);
   }
   StartRepeats(urgent_repeats_, now);
-  while (!pending_ids_.empty() && HasOutputSpace(*pending_ids_.begin(), backlog) &&
-         TryStartRun(*pending_ids_.begin(), Eligibility::kAnyWithPrefetch, now)) {
+  while (!pending_ids_.empty() && HasOutputSpace(GetNextPendingId(), backlog) &&
+         TryStartRun(GetNextPendingId(), Eligibility::kAnyWithPrefetch, now)) {
   }
   StartRepeats(optional_repeats_, now);
   return running_ids_.empty() ? TimePoint::max() : next_selection_time_;
@@ -159,7 +168,7 @@ bool TaskScheduler::HasOutputSpace(uint64_t task_id, const OutputBacklog& backlo
   for (const auto& [worker_id, worker] : workers_) {
     if (backlog_bytes < limit_bytes) break;
     const size_t run_count = std::min<size_t>(worker.runs.size(), worker.slot_count);
-    limit_bytes += (worker.slot_count - run_count) * median_.output_bytes;
+    limit_bytes += (worker.slot_count - run_count) * GetMedian(tasks_.at(task_id)).output_bytes;
   }
   return backlog_bytes < std::min(window_bytes_, limit_bytes);
 }
@@ -172,10 +181,11 @@ bool TaskScheduler::IsEligible(const Worker& worker, const Task& task,
            !(eligibility == Eligibility::kIdle && run_count > 0);
   }
   const auto prefetch_count = static_cast<int64_t>(run_count - worker.slot_count + 1);
-  return eligibility == Eligibility::kAnyWithPrefetch && worker.accepts_prefetch &&
-         prefetch_count <= kMaxPrefetchCount &&
-         prefetch_count * median_.execution_time <= kPrefetchTime &&
-         prefetch_count * (task.input_bytes + median_.output_bytes) <= kMaxPrefetchBytes;
+  // An urgent task must not wait behind longer ones of another kind.
+  return eligibility == Eligibility::kAnyWithPrefetch && !task.task_class.is_urgent &&
+         worker.accepts_prefetch && prefetch_count <= kMaxPrefetchCount &&
+         prefetch_count * GetMedian(task).execution_time <= kPrefetchTime &&
+         prefetch_count * (task.input_bytes + GetMedian(task).output_bytes) <= kMaxPrefetchBytes;
 }
 
 bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now) {
@@ -200,21 +210,22 @@ bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimeP
   return true;
 }
 
-void TaskScheduler::UpdateMedians() {
-  if (samples_.empty()) return;
-  std::vector<Sample> samples(samples_.begin(), samples_.end());
+void TaskScheduler::KindStatistics::UpdateMedian() {
+  if (samples.empty()) return;
+  std::vector<RunSample> copies(samples.begin(), samples.end());
   const auto compute_median = [&](auto field) {
-    const auto middle = samples.begin() + std::ssize(samples) / 2;
-    std::ranges::nth_element(samples, middle, {}, field);
+    const auto middle = copies.begin() + std::ssize(copies) / 2;
+    std::ranges::nth_element(copies, middle, {}, field);
     return (*middle).*field;
   };
-  median_ = {compute_median(&Sample::turnaround_time), compute_median(&Sample::execution_time),
-             compute_median(&Sample::input_bytes), compute_median(&Sample::output_bytes)};
+  median = {compute_median(&RunSample::turnaround_time), compute_median(&RunSample::execution_time),
+            compute_median(&RunSample::input_bytes), compute_median(&RunSample::output_bytes)};
 }
 
 bool TaskScheduler::AreMostWorkersOverdue(TimePoint now) const {
   const auto is_overdue = [&](const auto& run) {
-    return IsUnfinished(run.first) && now - run.second.start_time > 2 * median_.turnaround_time;
+    return IsUnfinished(run.first) &&
+           now - run.second.start_time > 2 * GetMedian(tasks_.at(run.first)).turnaround_time;
   };
   const auto has_overdue_run = [&](const auto& worker) {
     return std::ranges::any_of(worker.second.runs, is_overdue);
@@ -235,12 +246,14 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
     const Task& task = tasks_.at(task_id);
     const auto is_link_limited = std::bind_front(&TransferMonitor::IsLinkLimited, &transfers_);
     if (std::ranges::any_of(task.worker_ids, is_link_limited)) continue;
-    const double size_ratio = (static_cast<double>(task.input_bytes) + kFixedCostBytes) /
-                              (static_cast<double>(median_.input_bytes) + kFixedCostBytes);
-    Duration expected_time =
-        std::max(kMinExpectedTime,
-                 duration_cast<Duration>(median_.turnaround_time *
-                                         (samples_.empty() ? 1 : std::max(size_ratio, 1.0))));
+    const KindStatistics& statistics = statistics_.at(task.task_class.kind);
+    const double size_ratio =
+        (static_cast<double>(task.input_bytes) + kFixedCostBytes) /
+        (static_cast<double>(statistics.median.input_bytes) + kFixedCostBytes);
+    Duration expected_time = std::max(
+        kMinExpectedTime,
+        duration_cast<Duration>(statistics.median.turnaround_time *
+                                (statistics.samples.empty() ? 1 : std::max(size_ratio, 1.0))));
     // A task that is slow or crashes everywhere must not occupy every worker.
     // On a contended pool, its dismissed runs count too.
     const size_t level =
@@ -257,9 +270,13 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
         task.worker_ids, [this](WorkerId worker_id) { return workers_.at(worker_id).is_slow; });
     if (age > 2 * expected_time) {
       // If no later run has finished either, all tasks have become more expensive.
-      const bool is_overtaken = newest_counted_start_time_ > start_time + expected_time / 2;
-      const bool stalls_consumer = backlog.blocked_bytes > 0 && task_id == GetFirstUnfinishedId() &&
-                                   age > std::max<Duration>(4 * expected_time, 1s);
+      const bool is_overtaken =
+          statistics.newest_counted_start_time > start_time + expected_time / 2;
+      // A job of `map` orders its outputs by itself.
+      const bool blocks_outputs = task.task_class.kind != TaskKind::kGeneric ||
+                                  (backlog.blocked_bytes > 0 && task_id == GetFirstUnfinishedId());
+      const bool stalls_consumer =
+          blocks_outputs && age > std::max<Duration>(4 * expected_time, 1s);
       const bool is_urgent = is_overtaken && (is_window_filling || stalls_consumer);
       (is_urgent ? urgent_repeats_ : optional_repeats_).push_back({task_id, Eligibility::kAny});
     } else if (has_only_slow_workers) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/task_class.h"
 #include "tasks/transfer_monitor.h"
 
 namespace flockfork {
@@ -31,6 +32,13 @@ enum class RunOutcome { kCounted, kRedundant, kLost, kCrashed, kReturned };
 struct TaskRun {
   TimePoint start_time;
   bool is_repeat = false;
+};
+
+struct RunSample {
+  Duration turnaround_time = 1s;  // Includes the transfers.
+  Duration execution_time = 1s;
+  uint64_t input_bytes = 0;
+  uint64_t output_bytes = 0;
 };
 
 // The outputs that the consumer has not received.
@@ -68,7 +76,7 @@ class TaskScheduler {
       : listener_(listener), window_bytes_(window_bytes) {}
 
   // Returns the task's ID.
-  uint64_t AddTask(uint64_t input_bytes);
+  uint64_t AddTask(uint64_t input_bytes, TaskClass task_class = {});
   void CloseTasks() { is_closed_ = true; }
 
   // Whether a task waits for the consumer to receive outputs.
@@ -117,6 +125,7 @@ class TaskScheduler {
  private:
   struct Task {
     uint64_t input_bytes = 0;
+    TaskClass task_class;
     uint32_t run_count = 0;
     uint32_t crash_count = 0;
     bool is_exclusive = false;
@@ -132,11 +141,12 @@ class TaskScheduler {
     std::optional<TimePoint> idle_since;
   };
 
-  struct Sample {
-    Duration turnaround_time = 1s;  // Includes the transfers.
-    Duration execution_time = 1s;
-    uint64_t input_bytes = 0;
-    uint64_t output_bytes = 0;
+  struct KindStatistics {
+    std::deque<RunSample> samples;  // Of the most recent counted runs.
+    RunSample median;
+    TimePoint newest_counted_start_time;
+
+    void UpdateMedian();
   };
 
   // The workers that may take a task, if they have a free slot.
@@ -151,13 +161,18 @@ class TaskScheduler {
   std::optional<TaskRun> EndRun(WorkerId worker_id, uint64_t task_id, RunOutcome outcome);
   FinalRun FinishTask(uint64_t task_id, const TaskRun& run);
 
+  uint64_t GetNextPendingId() const {
+    return *(urgent_ids_.empty() ? pending_ids_ : urgent_ids_).begin();
+  }
   bool IsInLastRound() const { return is_closed_ && pending_ids_.size() <= running_ids_.size(); }
   bool HasUsefulRun(WorkerId worker_id) const;
   bool IsEligible(const Worker& worker, const Task& task, Eligibility eligibility) const;
   bool TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now);
   bool HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const;
 
-  void UpdateMedians();
+  const RunSample& GetMedian(const Task& task) const {
+    return statistics_.at(task.task_class.kind).median;
+  }
   bool AreMostWorkersOverdue(TimePoint now) const;
   void SelectRepeats(const OutputBacklog& backlog, TimePoint now);
   void StartRepeats(std::vector<Repeat>& repeats, TimePoint now);
@@ -173,12 +188,11 @@ class TaskScheduler {
   absl::btree_map<uint64_t, Task> tasks_;  // The unfinished ones. Each is in one of the two sets.
   absl::btree_set<uint64_t> pending_ids_;
   absl::btree_set<uint64_t> running_ids_;
+  absl::btree_set<uint64_t> urgent_ids_;  // A subset of pending_ids_.
   absl::btree_map<WorkerId, Worker> workers_;
 
-  std::deque<Sample> samples_;  // Of the most recent counted runs.
-  Sample median_;
+  absl::btree_map<TaskKind, KindStatistics> statistics_;
   TransferMonitor transfers_;
-  TimePoint newest_counted_start_time_;
   std::optional<TimePoint> last_run_start_time_;
   TimePoint next_selection_time_;
   std::vector<Repeat> urgent_repeats_;  // These precede the pending tasks.

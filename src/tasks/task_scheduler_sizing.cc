@@ -27,6 +27,7 @@ bool TaskScheduler::HasUsefulRun(WorkerId worker_id) const {
 
 size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_input_full,
                                          TimePoint now) const {
+  if (tasks_.empty()) return 0;
   size_t slot_count = 0;
   for (const auto& [worker_id, worker] : workers_) {
     if (worker.slot_count > 0 && worker.runs.empty()) return 0;
@@ -45,9 +46,12 @@ size_t TaskScheduler::CountUsefulWorkers(const OutputBacklog& backlog, bool is_i
   // The runs of a worker share its cores. The time without progress is a lower bound, which
   // corrects the estimate before the first output and while all workers hang.
   const size_t slots_per_worker = workers_.empty() ? 1 : slot_count / workers_.size();
-  const std::chrono::duration<double> task_time =
-      std::max<Duration>(median_.execution_time / std::max<size_t>(slots_per_worker, 1),
-                         now - last_run_start_time_.value_or(now));
+  const auto regular_task =
+      std::find_if(tasks_.begin(), std::prev(tasks_.end()),
+                   [](const auto& entry) { return !entry.second.task_class.is_urgent; });
+  const std::chrono::duration<double> task_time = std::max<Duration>(
+      GetMedian(regular_task->second).execution_time / std::max<size_t>(slots_per_worker, 1),
+      now - last_run_start_time_.value_or(now));
   const double worker_count = static_cast<double>(tasks_.size()) * task_time /
                               (is_pool_contended_ ? kMinContendedWorkPerClone : kMinWorkPerClone);
   const size_t useful_count =

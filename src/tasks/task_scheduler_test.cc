@@ -256,6 +256,32 @@ TEST(TaskSchedulerTest, SlowConsumerNeverWaitsForOutputs) {
   EXPECT_LT(job.RunUntilShare(1), 1.05 * 3000 * kStepSeconds);
 }
 
+struct StartRecorder : TaskScheduler::Listener {
+  void StartRun(WorkerId /*worker_id*/, uint64_t task_id, bool /*is_exclusive*/) override {
+    task_ids.push_back(task_id);
+  }
+  void CancelRun(WorkerId /*worker_id*/, uint64_t /*task_id*/) override {}
+  void RecordRun(WorkerId /*worker_id*/, uint64_t /*task_id*/, const TaskRun& /*run*/,
+                 RunOutcome /*outcome*/) override {}
+
+  std::vector<uint64_t> task_ids;
+};
+
+TEST(TaskSchedulerTest, ShortUrgentTaskStartsFirstAndMakesNoOtherKindOverdue) {
+  StartRecorder recorder;
+  TaskScheduler scheduler(recorder, /*window_bytes=*/0);
+  const uint64_t align_id = scheduler.AddTask(0, {TaskKind::kAlign});
+  const uint64_t scan_id = scheduler.AddTask(0, {TaskKind::kScan, /*is_urgent=*/true});
+  const WorkerId worker_id = scheduler.AddWorker(kMaxAttempts);
+  scheduler.SetSlotCount(worker_id, 1);
+  scheduler.StartRuns({}, TimePoint());
+  ASSERT_TRUE(scheduler.CompleteRun(worker_id, scan_id, 1ms, 0, TimePoint(1ms)));
+  scheduler.StartRuns({}, TimePoint(1ms));
+  scheduler.SetSlotCount(scheduler.AddWorker(kMaxAttempts), 1);
+  scheduler.StartRuns({}, TimePoint(1s));
+  EXPECT_EQ(recorder.task_ids, (std::vector{scan_id, align_id}));
+}
+
 TEST(TaskSchedulerTest, RandomFaultsYieldOneOutcomeForEachTask) {
   for (uint32_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);

@@ -57,19 +57,15 @@ FileMode GetFileMode(const proto::TaskInput& input) {
   return input.file_mode() == proto::TaskInput::MERGE ? FileMode::kMerge : FileMode::kForbid;
 }
 
-// One run of a task. FailedPrecondition is an error that another run cannot cure, Unavailable is
-// one of this host, and Cancelled means that the output is no longer needed. The destructor kills
-// the process.
+// One run of the program. The destructor kills its process.
 class TaskExecution {
  public:
-  TaskExecution(ff_cluster* cluster, uint64_t task_id, TaskOutputEncoder& encoder,
-                const std::function<void(uint64_t)>& record_memory)
-      : cluster_(cluster), task_id_(task_id), encoder_(encoder), record_memory_(record_memory) {}
+  explicit TaskExecution(const TaskContext& context) : context_(context) {}
 
-  absl::Status CompleteTask(std::vector<std::string> texts, const proto::TaskInput& input) {
+  absl::StatusOr<std::string> RunProgram(std::vector<std::string> texts,
+                                         const proto::TaskInput& input) {
     file_mode_ = GetFileMode(input);
     texts_ = std::move(texts);
-    encoder_.StartOutput();
     FF_RETURN_IF_ERROR(StartProcess(file_mode_));
     if (input.has_encoding()) {
       FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
@@ -94,8 +90,7 @@ class TaskExecution {
     output_.has_second_pass = CountPasses(0) > 1;
     const std::string_view output = encoder_.FinishOutput(std::move(output_));
     FF_RETURN_IF_ERROR(CheckOutputSize(output.size()));
-    const int error = ff_complete_task(cluster_, task_id_, output.data(), output.size());
-    return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
+    return std::string(output);
   }
 
  private:
@@ -109,8 +104,8 @@ class TaskExecution {
     SendAll(channel.local.Get(), &file_mode, sizeof file_mode, file_log_.Get());
     const uint32_t flags = task_files::kReportChanges |
                            (file_mode == FileMode::kForbid ? 0 : task_files::kPrivateWrites);
-    const int process_fd =
-        guest::StartTaskProcess(cluster_, pipe.write_end.Get(), channel.remote.Get(), flags);
+    const int process_fd = guest::StartTaskProcess(context_.cluster, pipe.write_end.Get(),
+                                                   channel.remote.Get(), flags);
     if (process_fd < 0) return absl::UnavailableError(ff_get_last_error());
     process_.Reset(process_fd);
     stdout_ = std::move(pipe.read_end);
@@ -122,7 +117,8 @@ class TaskExecution {
   absl::Status StartEncoderProcess(const EncodingRequest& request) {
     int run_file_fd = -1;
     if (request.sort_step() == EncodingRequest::WRITE_RUNS) {
-      FF_ASSIGN_OR_RETURN(const RunExchange* const exchange, RunExchange::GetInstance(cluster_));
+      FF_ASSIGN_OR_RETURN(const RunExchange* const exchange,
+                          RunExchange::GetInstance(context_.cluster));
       run_file_fd = exchange->GetRunFileFd();
     }
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
@@ -238,10 +234,9 @@ class TaskExecution {
     const ssize_t byte_count = pread(status_file_.Get(), buffer_.data(), buffer_.size(), 0);
     if (byte_count > 0) {
       const absl::string_view status_text(buffer_.data(), byte_count);
-      record_memory_(ParseNumber(FindField(status_text, "RssAnon")) << 10);
+      context_.record_memory(ParseNumber(FindField(status_text, "RssAnon")) << 10);
     }
-    const bool is_redundant = ff_wait_task_redundant(cluster_, task_id_, /*timeout_ms=*/0) >= 0;
-    return is_redundant ? absl::CancelledError() : absl::OkStatus();
+    return context_.IsRedundant() ? absl::CancelledError() : absl::OkStatus();
   }
 
   int64_t CountPasses(size_t input_index) const {
@@ -270,10 +265,8 @@ class TaskExecution {
     return absl::OkStatus();
   }
 
-  ff_cluster* const cluster_;
-  const uint64_t task_id_;
-  TaskOutputEncoder& encoder_;
-  const std::function<void(uint64_t)>& record_memory_;
+  const TaskContext& context_;
+  TaskOutputEncoder encoder_;
   std::vector<std::string> texts_;
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
   FileMode file_mode_{};
@@ -291,34 +284,11 @@ class TaskExecution {
   UniqueFd process_;
 };
 
-absl::Status CompleteClaimedTask(ff_cluster* cluster, const ff_task& task,
-                                 TaskOutputEncoder& encoder,
-                                 const std::function<void(uint64_t)>& record_memory) {
-  guest::MallocPtr<char> payload(static_cast<char*>(task.data));
-  proto::TaskInput input;
-  FF_RETURN_IF_ERROR(ParseTaskPayload({payload.get(), task.size}, input));
-  payload.reset();
-  if (input.encoding().sort_step() != EncodingRequest::NO_SORT) {
-    FF_RETURN_IF_ERROR(ExitIfExcluded(cluster, input.encoding()));
-  }
-  if (input.has_range()) return CompleteRangeTask(cluster, task.id, input, encoder);
-  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskReads(input));
-  input.mutable_gzip_data()->DeleteSubrange(0, input.gzip_data_size());  // Clear frees nothing.
-  return TaskExecution(cluster, task.id, encoder, record_memory)
-      .CompleteTask(std::move(texts), input);
-}
-
 }  // namespace
 
-absl::Status RunTask(ff_cluster* cluster, const ff_task& task, TaskOutputEncoder& encoder,
-                     const std::function<void(uint64_t)>& record_memory) {
-  const absl::Status status = CompleteClaimedTask(cluster, task, encoder, record_memory);
-  if (status.ok()) return absl::OkStatus();
-  ff_task_failure failure = FF_TASK_CRASHED;
-  if (absl::IsCancelled(status) || absl::IsUnavailable(status)) failure = FF_TASK_RETURNED;
-  if (absl::IsFailedPrecondition(status)) failure = FF_TASK_FATAL;
-  ff_fail_task(cluster, task.id, failure, std::string(status.message()).c_str());
-  return absl::IsUnavailable(status) ? status : absl::OkStatus();
+absl::StatusOr<std::string> RunAlignTask(const TaskContext& context, const proto::TaskInput& input,
+                                         std::vector<std::string> texts) {
+  return TaskExecution(context).RunProgram(std::move(texts), input);
 }
 
 }  // namespace flockfork

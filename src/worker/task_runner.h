@@ -1,16 +1,13 @@
 #pragma once
 
-#include <functional>
-
-#include "flockfork.h"
-#include "protocol/map/task_output.h"
+#include "base/status.h"
+#include "proto/map_task.pb.h"
+#include "worker/task_context.h"
 
 namespace flockfork {
 
-// Runs the claimed `task` in a new process of the program, completes or fails it, and frees its
-// input. Calls `record_memory` at intervals with the private memory of that process, in bytes.
-// Returns an error only if this host cannot start the process.
-absl::Status RunTask(ff_cluster* cluster, const ff_task& task, TaskOutputEncoder& encoder,
-                     const std::function<void(uint64_t)>& record_memory);
+// Runs the program on `texts`, one for each input, and returns the task's output.
+absl::StatusOr<std::string> RunAlignTask(const TaskContext& context, const proto::TaskInput& input,
+                                         std::vector<std::string> texts);
 
 }  // namespace flockfork

@@ -15,7 +15,7 @@
 #include "system/cpu_share.h"
 #include "system/procfs.h"
 #include "worker/slot_policy.h"
-#include "worker/task_runner.h"
+#include "worker/task_dispatch.h"
 
 namespace flockfork {
 namespace {
@@ -75,10 +75,10 @@ class Worker {
   }
 
   void RunSlot() {
-    TaskOutputEncoder encoder;
     do {
+      const ff_task task = ClaimTask();
       const absl::Status status =
-          RunTask(cluster_, ClaimTask(), encoder, std::bind_front(&Worker::RecordMemory, this));
+          RunTask({cluster_, task.id, std::bind_front(&Worker::RecordMemory, this)}, task);
       if (!status.ok()) map_protocol::PrintErrorAndExit(status);
     } while (FinishTask());
   }

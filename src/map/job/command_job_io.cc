@@ -92,7 +92,6 @@ absl::Status CommandJobIo::RunSamples() {
   FF_ASSIGN_OR_RETURN(split_check_,
                       RunSplitCheck(program_, options_.header_line_count, *cutter_, queue_));
   RecordTime(&JobTimeline::split_check_end);
-  first_task_id_ = queue_.GetNextTaskId();
   return absl::OkStatus();
 }
 
@@ -113,16 +112,15 @@ absl::Status CommandJobIo::SubmitTasks() {
                       .record_count = task.record_count,
                       .lane_ranges = std::move(task.lane_ranges),
                       .progress_fraction = task.progress_fraction,
-                      .precedes_sort = task.is_last && sort_ != nullptr};
+                      .is_last = task.is_last};
     record.input_bytes = task.payload.CountBytes();
     state_.UpdateValue(
         [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
-    FF_RETURN_IF_ERROR(queue_.WaitForInputSpace());
-    FF_RETURN_IF_ERROR(queue_.SubmitTask(task.payload));
+    FF_RETURN_IF_ERROR(tasks_.WaitForInputSpace(queue_.GetInputLimitBytes()));
+    tasks_.SubmitTask({TaskKind::kAlign}, std::move(task.payload));
     is_last = task.is_last;
   }
   RecordTime(&JobTimeline::planning_end);
-  if (sort_ == nullptr) queue_.CloseTasks();
   return absl::OkStatus();
 }
 
@@ -143,9 +141,9 @@ absl::Status CommandJobIo::MergeOutputs() {
     return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write_output_, output)
                                  : merger.AppendTaskOutput(output);
   };
-  CollectTaskOutputs(queue_, first_task_id_, state_, merge, output_,
+  CollectTaskOutputs(queue_, tasks_, state_, merge, output_,
                      std::bind_front(&CommandJobIo::ConsumeTaskFile, this));
-  return absl::OkStatus();
+  return sort_ == nullptr ? queue_.CloseTasks() : absl::OkStatus();
 }
 
 absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {

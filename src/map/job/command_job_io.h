@@ -102,7 +102,7 @@ class CommandJobIo final : public JobIo {
   proto::ProgramDescription program_;
   std::unique_ptr<TaskCutter> cutter_;
   SplitCheckResult split_check_;
-  uint64_t first_task_id_ = 0;  // After those of the split check.
+  OrderedTasks tasks_{queue_};
   std::atomic<bool> has_several_tasks_ = false;
   SideEffects side_effects_;
 };

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/spool_file.h"
+#include "guest/malloc_ptr.h"
 #include "map/job/fork_watcher.h"
 #include "proto/map_task.pb.h"
 #include "protocol/fork_id.h"
@@ -17,10 +18,8 @@ namespace {
 // For each clone: its running tasks and the next ones, of at most about 12 MB each.
 constexpr uint64_t kInputBytesPerClone = uint64_t{48} << 20;
 constexpr uint64_t kBatchesPerClone = 4;
-// For each clone: the compressed outputs that can wait for an earlier task.
-constexpr uint64_t kOutputBytesPerClone = uint64_t{64} << 20;
 // The inputs of unreceived tasks can be this multiple of those of unfinished tasks.
-constexpr uint64_t kRetentionFactor = 4;
+constexpr uint64_t kRetentionFactor = 2;
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
@@ -65,9 +64,9 @@ void JobQueue::SetProgram(JobParent& parent, uint64_t batch_base_count) {
                          task_protocol::kResetIfAbandonedFlag;
   // The tasks of a sorted job leave their runs in their clones.
   if (options_.is_sorted) queue_options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES;
-  queue_options_.ordered_window_bytes = clone_count * std::max(kOutputBytesPerClone, batch_bytes);
   queue_options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
   max_retained_bytes_ = kRetentionFactor * clone_count * queue_options_.max_input_bytes;
+  std::thread([this] { FailJob(ReceiveTasks()); }).detach();
 }
 
 void JobQueue::OpenQueue(JobCallback<QueueResult> on_finish) {
@@ -138,16 +137,9 @@ void JobQueue::AttachFork(const std::string& fork_id, JobCallback<QueueResult> o
 }
 
 void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
-  if (auto entry = unsent_inputs_.extract(task_id)) {
-    return driver_.RunOnWorker(
-        std::move(on_finish),
-        std::bind_front(&JobQueue::SendPayload, this, handle_, std::move(entry.mapped())));
-  }
-  driver_.RunOnWorker(
-      std::move(on_finish), [this, handle = handle_, input = retained_inputs_.at(task_id)] {
-        const absl::StatusOr<std::string> bytes = LoadPayload(input);
-        return bytes.ok() ? SendPayload(handle, {.parts = {*bytes}}) : QueueResult{bytes.status()};
-      });
+  const PendingTask& task = pending_tasks_.at(task_id);
+  driver_.RunOnWorker(std::move(on_finish), std::bind_front(&JobQueue::SendPayload, this, handle_,
+                                                            task.task_class, task.payload));
 }
 
 void JobQueue::SendEndOfTasks(JobCallback<QueueResult> on_finish) {
@@ -155,7 +147,8 @@ void JobQueue::SendEndOfTasks(JobCallback<QueueResult> on_finish) {
                       [handle = handle_] { return MakeQueueResult(ff_close_tasks(handle.get())); });
 }
 
-QueueResult JobQueue::SendPayload(const Handle& handle, const TaskPayload& payload) const {
+QueueResult JobQueue::SendPayload(const Handle& handle, TaskClass task_class,
+                                  const TaskPayload& payload) const {
   std::vector<iovec> parts;
   parts.reserve(payload.parts.size() + 1);
   if (!collection_request_.empty()) {
@@ -165,34 +158,20 @@ QueueResult JobQueue::SendPayload(const Handle& handle, const TaskPayload& paylo
     parts.push_back({const_cast<char*>(part.data()), part.size()});
   }
   return MakeQueueResult(
-      ff_submit_task_parts(handle.get(), parts.data(), parts.size(), /*timeout_ms=*/-1));
+      ff_submit_task_of_class(handle.get(), task_class.EncodeValue(), parts.data(), parts.size()));
 }
 
-bool JobQueue::HasInputSpace() const {
-  return driver_.ReadQueue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
-}
-
-absl::Status JobQueue::WaitForInputSpace() const {
-  return driver_.WaitForQueue(std::bind_front(&JobQueue::IsBelowInputLimit, this));
-}
-
-absl::Status JobQueue::SubmitTask(const TaskPayload& payload) {
-  StoredPayload retained_input = RetainPayload(payload);
+void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish) {
   driver_.HandleEvent([&](JobController& controller) {
-    const uint64_t task_id = controller.GetQueue().AddTask(payload.CountBytes());
-    retained_inputs_.emplace(task_id, std::move(retained_input));
-    unsent_inputs_.emplace(task_id, payload);
+    if (controller.GetQueue().IsClosed()) return;
+    pending_tasks_.emplace(controller.GetQueue().AddTask(task_class.is_urgent),
+                           PendingTask{task_class, std::move(payload), std::move(on_finish)});
   });
-  return driver_.WaitForQueue(&QueueController::HasSentAllTasks);
 }
 
-uint64_t JobQueue::GetNextTaskId() const {
-  return driver_.ReadQueue(
-      [](const QueueController& queue) { return queue.GetLedger().GetNextTaskId(); });
-}
-
-void JobQueue::CloseTasks() {
+absl::Status JobQueue::CloseTasks() {
   driver_.HandleEvent([](JobController& controller) { controller.GetQueue().CloseTasks(); });
+  return WaitForCondition([this] { return has_received_end_; });
 }
 
 JobQueue::Handle JobQueue::GetHandle() const {
@@ -211,10 +190,8 @@ absl::Status JobQueue::DeferOutcome() const {
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
-  std::optional<uint64_t> task_id;
-  ff_task output{};
-  while (!task_id.has_value()) {
+absl::Status JobQueue::ReceiveTasks() {
+  while (true) {
     Handle handle;
     uint64_t generation = 0;
     FF_RETURN_IF_ERROR(driver_.WaitForQueue([&](const QueueController& queue) {
@@ -222,25 +199,29 @@ absl::StatusOr<bool> JobQueue::ReceiveTask(ReceivedTask& task) {
       if (generation != 0) handle = handle_;
       return generation != 0;
     }));
-    output = {.data = task.buffer.release()};
-    const int result = ff_receive_task_run(handle.get(), &output, &task.buffer_bytes, &task.run,
-                                           /*timeout_ms=*/-1);
-    task.buffer.reset(static_cast<char*>(output.data));
-    if (result == 0) return false;
-    task.failure = result < 0 ? absl::AbortedError(ff_get_last_error()) : absl::OkStatus();
+    ff_task output{};
+    size_t capacity_bytes = 0;
+    ReceivedTask task;
+    const int result =
+        ff_receive_task_run(handle.get(), &output, &capacity_bytes, &task.run, /*timeout_ms=*/-1);
+    const guest::MallocPtr<char> buffer(static_cast<char*>(output.data));
+    if (result == 0) break;
+    if (result < 0) task.failure = absl::AbortedError(ff_get_last_error());
+    if (result > 0) task.output.assign(buffer.get(), output.size);
+    decltype(pending_tasks_)::node_type entry;
     driver_.HandleEvent([&](JobController& controller) {
+      QueueController& queue = controller.GetQueue();
       if (result < 0 && result != -ECANCELED) {
-        controller.GetQueue().HandleResult(generation, MakeQueueResult(result), Clock::now());
-      } else {
-        task_id = controller.GetQueue().AcceptOutput(generation, output.id, task.run.clone_id);
-        if (task_id.has_value()) retained_inputs_.erase(*task_id);
+        queue.HandleResult(generation, MakeQueueResult(result), Clock::now());
+      } else if (const auto task_id =
+                     queue.AcceptOutput(generation, output.id, task.run.clone_id)) {
+        entry = pending_tasks_.extract(*task_id);
       }
     });
+    if (!entry.empty()) entry.mapped().on_finish(std::move(task));
   }
-  task.task_id = *task_id;
-  if (!task.failure.ok()) return true;
-  FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput({task.buffer.get(), output.size}));
-  return true;
+  UpdateCondition([this] { has_received_end_ = true; });
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -4,52 +4,51 @@
 #include <memory>
 
 #include "flockfork.h"
-#include "genomics/reads/payload_spool.h"
-#include "guest/malloc_ptr.h"
+#include "genomics/reads/task_payload.h"
 #include "map/job/job_driver.h"
 #include "map/job/job_state.h"
 #include "map/job/map_job.h"
-#include "protocol/map/task_output.h"
+#include "protocol/task_class.h"
 #include "protocol/task_protocol.h"
 
 namespace flockfork {
 
-// The outcome of a task. Receiving into it again reuses its buffer.
+// The outcome of a task.
 struct ReceivedTask {
-  uint64_t task_id = 0;
-  absl::Status failure;  // Aborted if the program failed on this task.
-  TaskOutput output;     // Refers to `buffer`.
+  absl::Status failure;  // Aborted if the task has failed for good.
+  std::string output;
   ff_task_run run{};
-  guest::MallocPtr<char> buffer;
-  size_t buffer_bytes = 0;
 };
 
-// Performs the operations of QueueIo with this host's daemon, and gives the job's threads blocking
-// access to the QueueController. It retains each input until the task's output is accepted. One
-// thread at a time can submit, and one can receive.
+using TaskCallback = std::function<void(ReceivedTask)>;
+
+// Runs the tasks of all parts of a job on its clones. It performs the operations of QueueIo with
+// this host's daemon, and retains each payload until the task has finished. Thread-safe.
 class JobQueue final : public QueueIo {
  public:
   JobQueue(const MapOptions& options, const AdminClient& client, JobState& state, JobDriver& driver)
       : options_(options), client_(client), state_(state), driver_(driver) {}
 
-  // Call these three before OpenQueue. `batch_base_count` is as for TaskCutter.
+  // Call these two before OpenQueue. `batch_base_count` is as for TaskCutter.
   void SetProgram(JobParent& parent, uint64_t batch_base_count);
   // The outputs then include the tasks' files.
   void EnableFileCollection(bool includes_temporary_files);
 
-  // Whether the retained inputs are below their limit. Only ReceiveTask frees them, so the thread
-  // that receives must not wait for that.
-  bool HasInputSpace() const;
-  absl::Status WaitForInputSpace() const;
+  // Does not block, and can precede the fork. Unless the job fails or the tasks are closed,
+  // `on_finish` runs once, on a thread that it must not block. Tasks finish in any order.
+  void SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish);
+  // Waits for all tasks.
+  absl::Status CloseTasks();
+  uint64_t GetInputLimitBytes() const { return max_retained_bytes_; }
 
-  // Waits while the daemon's queue is full.
-  absl::Status SubmitTask(const TaskPayload& payload);
-  uint64_t GetNextTaskId() const;
-  void CloseTasks();
-
-  // Outputs arrive in the order of their tasks, and a failure at once. Returns false after the
-  // last.
-  absl::StatusOr<bool> ReceiveTask(ReceivedTask& task);
+  // Returns once `predicate` is true, or with the job's error. Only UpdateCondition may change what
+  // `predicate` reads.
+  absl::Status WaitForCondition(const std::function<bool()>& predicate) const {
+    return driver_.WaitForQueue([&](const QueueController& /*queue*/) { return predicate(); });
+  }
+  void UpdateCondition(const std::function<void()>& update) {
+    driver_.HandleEvent([&](JobController& /*controller*/) { update(); });
+  }
   // Makes the waits of all threads fail with `error`, unless that is OK.
   void FailJob(const absl::Status& error) { driver_.FailJob(error); }
 
@@ -71,11 +70,16 @@ class JobQueue final : public QueueIo {
  private:
   using Handle = std::shared_ptr<ff_cluster>;
 
-  bool IsBelowInputLimit(const QueueController& queue) const {
-    return queue.GetLedger().GetPendingBytes() < max_retained_bytes_;
-  }
+  struct PendingTask {
+    TaskClass task_class;
+    TaskPayload payload;
+    TaskCallback on_finish;
+  };
+
   Handle GetHandle() const;
-  QueueResult SendPayload(const Handle& handle, const TaskPayload& payload) const;
+  QueueResult SendPayload(const Handle& handle, TaskClass task_class,
+                          const TaskPayload& payload) const;
+  absl::Status ReceiveTasks();
 
   const MapOptions& options_;
   const AdminClient& client_;
@@ -91,8 +95,8 @@ class JobQueue final : public QueueIo {
   Handle handle_;
   ff_task_queue_address address_{};
   std::string first_fork_id_;
-  std::map<uint64_t, StoredPayload> retained_inputs_;
-  std::map<uint64_t, TaskPayload> unsent_inputs_;  // Unlike the former, these need no file read.
+  std::map<uint64_t, PendingTask> pending_tasks_;
+  bool has_received_end_ = false;
 };
 
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 
 #include "genomics/alignments/output_decoder.h"
 #include "genomics/alignments/output_merger.h"
+#include "map/job/ordered_tasks.h"
 #include "map/job/sample_files.h"
 
 namespace flockfork {
@@ -11,30 +12,28 @@ constexpr size_t kMaxOutputBytes = size_t{1} << 30;
 
 absl::Status ReadSampleOutput(const ReceivedTask& task, SampleOutput& output) {
   FF_RETURN_IF_ERROR(task.failure);
-  if (task.output.text_bytes > kMaxOutputBytes) {
+  FF_ASSIGN_OR_RETURN(const TaskOutput result, ParseTaskOutput(task.output));
+  if (result.text_bytes > kMaxOutputBytes) {
     return absl::OutOfRangeError(absl::StrFormat(
         "the program wrote more than %d MiB for a sample of the input, which is too much for the "
         "check that --allow-split-dependence skips",
         kMaxOutputBytes >> 20));
   }
-  output.files = task.output.files;
-  output.text.resize(task.output.text_bytes);
-  return DecompressText(task.output, output.text);
+  output.files = result.files;
+  output.text.resize(result.text_bytes);
+  return DecompressText(result, output.text);
 }
 
 absl::StatusOr<std::vector<SampleOutput>> RunSamples(JobQueue& queue,
                                                      std::span<const InputTexts> samples) {
-  const uint64_t first_task_id = queue.GetNextTaskId();
-  for (const InputTexts& sample : samples) {
-    FF_RETURN_IF_ERROR(queue.SubmitTask(EncodeTextPayload(sample)));
-  }
+  OrderedTasks tasks(queue);
+  for (const InputTexts& sample : samples) tasks.SubmitTask({}, EncodeTextPayload(sample));
   std::vector<SampleOutput> outputs(samples.size());
   absl::Status status;
-  ReceivedTask task;
   // Also after a failure, since the check can go on with other samples.
-  for (size_t received_count = 0; received_count < samples.size(); ++received_count) {
-    FF_RETURN_IF_ERROR(queue.ReceiveTask(task).status());
-    status.Update(ReadSampleOutput(task, outputs.at(task.task_id - first_task_id)));
+  for (SampleOutput& output : outputs) {
+    FF_ASSIGN_OR_RETURN(const ReceivedTask task, tasks.ReceiveTask());
+    status.Update(ReadSampleOutput(task, output));
   }
   FF_RETURN_IF_ERROR(status);
   return outputs;

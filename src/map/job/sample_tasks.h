@@ -9,7 +9,7 @@
 
 namespace flockfork {
 
-// Runs CheckSplitIndependence as tasks of `queue`, which must have clones and no other task.
+// Runs CheckSplitIndependence as tasks of `queue`.
 absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& program,
                                                std::optional<uint64_t> header_line_count,
                                                TaskCutter& cutter, JobQueue& queue);

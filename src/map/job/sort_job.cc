@@ -72,9 +72,7 @@ absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
         "check the disks and the memory of the clones' hosts",
         written_checksum_, expected_checksum));
   }
-  queue_.CloseTasks();
-  ReceivedTask end_of_tasks;
-  FF_RETURN_IF_ERROR(queue_.ReceiveTask(end_of_tasks).status());
+  FF_RETURN_IF_ERROR(queue_.CloseTasks());
   if (uses_spool) FF_RETURN_IF_ERROR(output_.FlushSpool());
   return index_.FinishIndex();
 }
@@ -82,18 +80,16 @@ absl::Status SortJob::WriteSortedOutput(bool is_nondeterministic) {
 // Submits no further task once runs are known to be lost.
 absl::Status SortJob::RunTasks(std::span<const size_t> indexes, size_t window_task_count,
                                PayloadFactory create_payload, OutputHandler handle_output) {
-  const uint64_t first_task_id = queue_.GetNextTaskId();
-  ReceivedTask task;
+  OrderedTasks tasks(queue_);
   for (size_t submitted_count = 0, received_count = 0;; ++received_count) {
-    while (lost_file_ids_.empty() && queue_.HasInputSpace() &&
+    while (lost_file_ids_.empty() &&
            submitted_count < std::min(indexes.size(), received_count + window_task_count)) {
-      FF_ASSIGN_OR_RETURN(const TaskPayload payload,
-                          (this->*create_payload)(indexes[submitted_count++]));
-      FF_RETURN_IF_ERROR(queue_.SubmitTask(payload));
+      FF_ASSIGN_OR_RETURN(TaskPayload payload, (this->*create_payload)(indexes[submitted_count++]));
+      tasks.SubmitTask({TaskKind::kMerge}, std::move(payload));
     }
     if (received_count == submitted_count) return absl::OkStatus();
-    FF_RETURN_IF_ERROR(queue_.ReceiveTask(task).status());
-    FF_RETURN_IF_ERROR((this->*handle_output)(indexes[task.task_id - first_task_id], task));
+    FF_ASSIGN_OR_RETURN(const ReceivedTask task, tasks.ReceiveTask());
+    FF_RETURN_IF_ERROR((this->*handle_output)(indexes[received_count], task));
   }
 }
 
@@ -216,8 +212,9 @@ absl::Status SortJob::ReplaceRuns(size_t task_index, const ReceivedTask& task) {
 }
 
 absl::StatusOr<std::string_view> SortJob::ReadText(const ReceivedTask& task) {
-  text_buffer_.resize(task.output.text_bytes);
-  FF_RETURN_IF_ERROR(DecompressText(task.output, text_buffer_));
+  FF_ASSIGN_OR_RETURN(const TaskOutput output, ParseTaskOutput(task.output));
+  text_buffer_.resize(output.text_bytes);
+  FF_RETURN_IF_ERROR(DecompressText(output, text_buffer_));
   return text_buffer_;
 }
 

@@ -8,8 +8,8 @@
 #include "genomics/sort/index_file.h"
 #include "genomics/sort/partition_detector.h"
 #include "genomics/sort/range_planner.h"
-#include "map/job/job_queue.h"
 #include "map/job/job_state.h"
+#include "map/job/ordered_tasks.h"
 
 namespace flockfork {
 

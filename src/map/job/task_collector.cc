@@ -14,21 +14,23 @@ namespace {
 // One thread receives and one writes, while the others decompress more than a pipe accepts.
 constexpr uint32_t kMaxThreadCount = 6;
 
+struct CollectedTask {
+  size_t index = 0;
+  ReceivedTask received;
+  TaskOutput output;
+};
+
 // Decompresses outputs on several threads. Each thread writes its text once the previous task's is
 // written.
 class TaskCollector {
  public:
-  TaskCollector(JobQueue& queue, uint64_t first_task_id, JobState& state, const TaskMerger& merge,
+  TaskCollector(OrderedTasks& tasks, JobState& state, const TaskMerger& merge,
                 const TaskFileConsumer& consume_file)
-      : queue_(queue),
-        first_task_id_(first_task_id),
-        state_(state),
-        merge_(merge),
-        consume_file_(consume_file) {}
+      : tasks_(tasks), state_(state), merge_(merge), consume_file_(consume_file) {}
 
   // The work of one thread. Returns after the last task, or with an error of any thread.
   absl::Status CollectOutputs(const BufferAllocator& allocate_buffer) {
-    ReceivedTask task;
+    CollectedTask task;
     while (true) {
       absl::ReleasableMutexLock lock(&mutex_);
       if (has_more_tasks_.value_or(false)) has_more_tasks_ = ReceiveOutput(task);
@@ -44,24 +46,28 @@ class TaskCollector {
   }
 
  private:
-  absl::StatusOr<bool> ReceiveOutput(ReceivedTask& task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const auto is_sort_next = [index = receive_count_++](const JobProgress& progress) {
-      return index > 0 && progress.tasks.at(index - 1).precedes_sort;
+  absl::StatusOr<bool> ReceiveOutput(CollectedTask& task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    task.index = receive_count_++;
+    const auto is_end = [index = task.index](const JobProgress& progress) {
+      return index > 0 && progress.tasks.at(index - 1).is_last;
     };
-    if (state_.ReadValue(is_sort_next)) return false;
-    FF_ASSIGN_OR_RETURN(const bool has_task, queue_.ReceiveTask(task));
-    if (task.failure.ok()) return has_task;
+    if (state_.ReadValue(is_end)) return false;
+    FF_ASSIGN_OR_RETURN(task.received, tasks_.ReceiveTask());
+    if (task.received.failure.ok()) {
+      FF_ASSIGN_OR_RETURN(task.output, ParseTaskOutput(task.received.output));
+      return true;
+    }
     const std::string records = state_.ReadValue([&](const JobProgress& progress) {
-      return DescribeRecords(progress.tasks.at(task.task_id - first_task_id_).lane_ranges);
+      return DescribeRecords(progress.tasks.at(task.index).lane_ranges);
     });
-    return AddContext(task.failure, "the task for " + records + " failed");
+    return AddContext(task.received.failure, "the task for " + records + " failed");
   }
 
-  absl::Status WriteOutput(const ReceivedTask& task, const BufferAllocator& allocate_buffer,
+  absl::Status WriteOutput(const CollectedTask& task, const BufferAllocator& allocate_buffer,
                            std::future<absl::Status> previous_write) {
     for (const auto* files : {&task.output.files, &task.output.temporary_files}) {
       for (const TaskFile& file : *files) {
-        FF_RETURN_IF_ERROR(consume_file_(task.task_id - first_task_id_, file));
+        FF_RETURN_IF_ERROR(consume_file_(task.index, file));
       }
     }
     const size_t text_bytes = task.output.text_bytes;
@@ -79,7 +85,7 @@ class TaskCollector {
     state_.UpdateValue([&task](JobProgress& progress) {
       TaskRecord& record = progress.tasks.at(progress.written_task_count++);
       record.output_bytes = task.output.text_bytes;
-      record.run = task.run;
+      record.run = task.received.run;
       record.usage = task.output.usage;
       progress.side_effects.removals.insert(task.output.removals.begin(),
                                             task.output.removals.end());
@@ -89,8 +95,7 @@ class TaskCollector {
     return absl::OkStatus();
   }
 
-  JobQueue& queue_;
-  const uint64_t first_task_id_;
+  OrderedTasks& tasks_;
   JobState& state_;
   const TaskMerger& merge_;
   const TaskFileConsumer& consume_file_;
@@ -104,12 +109,12 @@ class TaskCollector {
 
 }  // namespace
 
-void CollectTaskOutputs(JobQueue& queue, uint64_t first_task_id, JobState& state,
+void CollectTaskOutputs(JobQueue& queue, OrderedTasks& tasks, JobState& state,
                         const TaskMerger& merge, OutputFile& output,
                         const TaskFileConsumer& consume_file) {
   std::vector<BufferAllocator> allocators(std::min(GetUsableCoreCount() + 1, kMaxThreadCount));
   std::ranges::generate(allocators, std::bind_front(&OutputFile::CreateBufferAllocator, &output));
-  TaskCollector collector(queue, first_task_id, state, merge, consume_file);
+  TaskCollector collector(tasks, state, merge, consume_file);
   RunInParallel(allocators.size(), allocators.size(),
                 [&](size_t index) { queue.FailJob(collector.CollectOutputs(allocators[index])); });
 }

@@ -38,11 +38,11 @@ absl::Status ExitIfExcluded(ff_cluster* cluster, const proto::EncodingRequest& r
   return absl::OkStatus();
 }
 
-absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id, const proto::TaskInput& input,
-                               TaskOutputEncoder& encoder) {
-  FF_ASSIGN_OR_RETURN(RunExchange* const exchange, RunExchange::GetInstance(cluster));
-  FF_ASSIGN_OR_RETURN(FetchedRange range, exchange->FetchRange(input.range(), task_id));
-  encoder.StartOutput();
+absl::StatusOr<std::string> RunRangeTask(const TaskContext& context,
+                                         const proto::TaskInput& input) {
+  FF_ASSIGN_OR_RETURN(RunExchange* const exchange, RunExchange::GetInstance(context.cluster));
+  FF_ASSIGN_OR_RETURN(FetchedRange range, exchange->FetchRange(input.range(), context.task_id));
+  TaskOutputEncoder encoder;
   if (range.lost_file_ids.empty()) {
     FF_RETURN_IF_ERROR(MergeRange(input.encoding(), std::move(range.file), encoder));
   } else {
@@ -51,9 +51,7 @@ absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id, const prot
     summary.set_reporter_file_id(exchange->GetRunFileId());
     encoder.AppendText(SerializeTrailer(summary));
   }
-  const std::string_view output = encoder.FinishOutput({});
-  const int error = ff_complete_task(cluster, task_id, output.data(), output.size());
-  return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
+  return std::string(encoder.FinishOutput({}));
 }
 
 }  // namespace flockfork

@@ -3,6 +3,7 @@
 #include "flockfork.h"
 #include "proto/map_task.pb.h"
 #include "protocol/map/task_output.h"
+#include "worker/task_context.h"
 
 namespace flockfork {
 
@@ -10,7 +11,6 @@ namespace flockfork {
 absl::Status ExitIfExcluded(ff_cluster* cluster, const proto::EncodingRequest& request);
 
 // Fetches and merges the slices of input.range, and completes the claimed task.
-absl::Status CompleteRangeTask(ff_cluster* cluster, uint64_t task_id, const proto::TaskInput& input,
-                               TaskOutputEncoder& encoder);
+absl::StatusOr<std::string> RunRangeTask(const TaskContext& context, const proto::TaskInput& input);
 
 }  // namespace flockfork

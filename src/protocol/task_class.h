@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace flockfork {
+
+// The run times of tasks are compared only within one kind.
+enum class TaskKind : uint8_t { kGeneric, kAlign, kScan, kPartition, kMerge, kWrite };
+
+// What the scheduler knows about a task, besides its size.
+struct TaskClass {
+  TaskKind kind = TaskKind::kGeneric;
+  bool is_urgent = false;  // It starts before all tasks that are not.
+
+  uint16_t EncodeValue() const { return static_cast<uint8_t>(kind) << 1 | (is_urgent ? 1 : 0); }
+  static TaskClass DecodeValue(uint16_t value) {
+    return {static_cast<TaskKind>(value >> 1), (value & 1) != 0};
+  }
+};
+
+}  // namespace flockfork
