@@ -53,6 +53,8 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
   config.layout = image->descriptor.layout();
   config.owner_uid = spec.owner_uid();
   config.affinity_key = spec.affinity_key();
+  config.image_id = spec.image_id();
+  config.is_stored = spec.is_stored();
   config.delta = spec.delta();
   for (const proto::Mapping& mapping : image->descriptor.mappings()) {
     if (mapping.is_shared() || mapping.has_memory_file_index() || mapping.grows_down()) continue;

@@ -50,7 +50,7 @@ absl::Status OverwriteFile(const std::filesystem::path& path, int flags, const s
 MemberFiles::MemberFiles(const DaemonConfig& config)
     : name_(config.address),
       directory_(config.data_directory / "etcd"),
-      position_path_(config.runtime_directory / ("etcd-position-" + name_)),
+      position_path_(GetPositionPath(config.runtime_directory, name_)),
       position_copy_path_(GetPositionCopyPath(config.runtime_directory, name_)) {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id_;
 }

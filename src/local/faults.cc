@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "config/daemon_config.h"
+#include "etcd_member/position_copy_path.h"
 #include "local/daemon_startup.h"
 #include "local/directory_lock.h"
 #include "local/host_directories.h"
@@ -77,8 +78,30 @@ absl::Status RestartNode(const RunningPool& pool, const Node& node) {
   return absl::OkStatus();
 }
 
+void DropPageCache(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, error)) {
+    if (!entry.is_regular_file(error)) continue;
+    const UniqueFd file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    fdatasync(file.Get());  // The advice skips dirty pages.
+    posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
+absl::Status RebootNode(const RunningPool& pool, const Node& node) {
+  FF_RETURN_IF_ERROR(KillNode(pool, node));
+  FF_RETURN_IF_ERROR(pool.DropImages(node));
+  // A machine has these two in /run and /dev/shm.
+  std::filesystem::remove(GetPositionPath(node.directory, node.address));
+  std::filesystem::remove(GetPositionCopyPath(node.directory, node.address));
+  FF_ASSIGN_OR_RETURN(const std::filesystem::path directory, pool.ResolveDataDirectory(node));
+  DropPageCache(directory);
+  return RestartNode(pool, node);
+}
+
 absl::Status WipeNode(const RunningPool& pool, const Node& node) {
   FF_RETURN_IF_ERROR(KillNode(pool, node));
+  FF_RETURN_IF_ERROR(pool.DropImages(node));
   FF_ASSIGN_OR_RETURN(const std::filesystem::path directory, pool.ResolveDataDirectory(node));
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     std::filesystem::remove_all(entry);
@@ -118,7 +141,8 @@ constexpr auto kFaultActions = std::to_array<FaultAction>({
     {"kill", "End every process of the host", KillNode},
     {"kill-daemon", "End flockforkd alone", EndDaemon<SIGKILL>},
     {"restart", "Start the daemon, after ending one that runs", RestartNode},
-    {"wipe", "Kill, erase the data directory, and restart", WipeNode},
+    {"reboot", "Kill, drop all that is in memory, and restart", RebootNode},
+    {"wipe", "Kill, erase the images and the data directory, and restart", WipeNode},
     {"pause", "Stop every process of the host", PauseNode},
     {"resume", "Undo pause", ResumeNode},
     {"isolate", "Drop all packets to and from the host", SetFlags<true, kInbound, kOutbound>},

@@ -19,8 +19,8 @@ struct FaultAction {
 
 std::span<const FaultAction> GetFaultActions();
 
-// Applies the action called `action_name`. Each action is idempotent, except that `restart` and
-// `wipe` start a new daemon each time.
+// Applies the action called `action_name`. Each action is idempotent, except that `restart`,
+// `reboot` and `wipe` start a new daemon each time.
 absl::Status InjectFault(const RunningPool& pool, const Node& node, std::string_view action_name);
 
 // An absent value stays as it is.

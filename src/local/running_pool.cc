@@ -36,6 +36,11 @@ absl::StatusOr<pid_t> RunningPool::StartDaemon(
       absl::StrFormat("cannot fork the daemon of %s; check kernel.pid_max", node.name));
 }
 
+absl::Status RunningPool::DropImages(const Node& node) const {
+  UniqueFd file_system;  // The last close takes long, and would block the supervisor.
+  return SendRequest({Operation::kDropImages, node.index}, &file_system).status();
+}
+
 absl::StatusOr<std::filesystem::path> RunningPool::ResolveDataDirectory(const Node& node) const {
   FF_ASSIGN_OR_RETURN(const Reply reply, SendRequest({Operation::kGetDaemon, node.index}));
   return absl::StrCat("/proc/", reply.supervisor_pid, "/root",

@@ -27,6 +27,9 @@ class RunningPool {
   absl::StatusOr<pid_t> StartDaemon(const Node& node,
                                     const std::filesystem::path& notify_socket_path) const;
 
+  // Frees the images that the host keeps in memory between its daemons.
+  absl::Status DropImages(const Node& node) const;
+
   // Returns a path to the data directory as the node's daemon sees it, with any tmpfs mounted.
   absl::StatusOr<std::filesystem::path> ResolveDataDirectory(const Node& node) const;
 

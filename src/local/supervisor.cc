@@ -22,6 +22,7 @@
 #include "local/node_processes.h"
 #include "local/private_socket.h"
 #include "system/cgroup_delegation.h"
+#include "system/image_file_system.h"
 #include "system/service_notification.h"
 
 namespace flockfork {
@@ -47,8 +48,8 @@ absl::Status RedirectStreams(const std::filesystem::path& output_path) {
 // Runs in a new child of the supervisor. Returns only an error.
 absl::Status ExecuteDaemon(const PoolLayout& layout, const Node& node,
                            const NetworkNamespace& node_namespace,
-                           const std::optional<Cgroup>& pool_cgroup,
-                           const char* notify_socket_path) {
+                           const std::optional<Cgroup>& pool_cgroup, const char* notify_socket_path,
+                           int image_file_system_fd) {
   FF_RETURN_IF_ERROR(RedirectStreams(node.GetLogPath()));
   if (pool_cgroup.has_value() && !node.is_store) {
     FF_RETURN_IF_ERROR(EnterNewSubtree(pool_cgroup->GetChild(node.name), kDaemonCgroupName));
@@ -61,6 +62,7 @@ absl::Status ExecuteDaemon(const PoolLayout& layout, const Node& node,
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   setenv(kNotifySocketVariable, notify_socket_path, /*overwrite=*/1);
+  if (image_file_system_fd >= 0) PassStoredDescriptor(image_file_system_fd);
 
   const std::string config_path = node.directory / kConfigFileName;
   FF_ASSIGN_OR_RETURN(const std::string program,
@@ -94,7 +96,8 @@ class Supervisor {
         cgroup_(std::move(cgroup)),
         listener_(std::move(listener)),
         socket_inode_(socket_inode),
-        daemon_pids_(layout.GetNodes().size()) {}
+        daemon_pids_(layout.GetNodes().size()),
+        image_file_systems_(layout.GetNodes().size()) {}
 
   // Leaves the session of the command that forked this process.
   absl::Status Detach() {
@@ -160,6 +163,7 @@ class Supervisor {
     ReapChildren(WNOHANG);
     Reply reply{.supervisor_pid = getpid()};
     int attached_fd = -1;
+    UniqueFd released_fd;
     switch (request.operation) {
       case Operation::kGetNamespace:
         attached_fd = request.node_index == supervisor_protocol::kSwitchIndex
@@ -175,17 +179,26 @@ class Supervisor {
       case Operation::kShutDown:
         ShutDown();
         break;
+      case Operation::kDropImages:
+        released_fd = std::move(image_file_systems_.at(request.node_index));
+        attached_fd = released_fd.Get();
+        break;
     }
     SendAll(connection.Get(), &reply, sizeof reply, attached_fd);
   }
 
   void StartDaemon(const Request& request) {
     if (daemon_pids_.at(request.node_index) != 0) return;
+    const Node& node = layout_.GetNodes()[request.node_index];
+    UniqueFd& image_file_system = image_file_systems_[node.index];
+    // After a failure, the daemon makes the same call and reports the error.
+    if (!node.is_store && !image_file_system.IsValid()) {
+      image_file_system = CreateImageFileSystem().value_or(UniqueFd());
+    }
     const pid_t pid = fork();
     if (pid == 0) {
-      std::cerr << ExecuteDaemon(layout_, layout_.GetNodes()[request.node_index],
-                                 network_.node_namespaces[request.node_index], cgroup_,
-                                 request.notify_socket_path)
+      std::cerr << ExecuteDaemon(layout_, node, network_.node_namespaces[request.node_index],
+                                 cgroup_, request.notify_socket_path, image_file_system.Get())
                        .message()
                 << std::endl;
       _exit(EXIT_FAILURE);
@@ -216,6 +229,7 @@ class Supervisor {
   const ino_t socket_inode_;
   UniqueFd signal_fd_;
   std::vector<pid_t> daemon_pids_;  // Indexed by Node::index; 0 if the daemon does not run.
+  std::vector<UniqueFd> image_file_systems_;  // The same index. See PassStoredDescriptor.
   bool is_shut_down_ = false;
 };
 

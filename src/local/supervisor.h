@@ -30,6 +30,7 @@ enum class Operation : int32_t {
   kGetDaemon,     // The reply has the PID of the node's daemon, or 0.
   kStartDaemon,   // Starts the node's daemon unless it runs, and replies with its PID or 0.
   kShutDown,      // Replies once every process has been killed and reaped.
+  kDropImages,    // Releases the tmpfs that keeps a host's images between its daemons.
 };
 
 struct Request {

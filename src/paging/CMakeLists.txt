@@ -2,7 +2,7 @@ flockfork_list_sources(sources test_sources)
 
 flockfork_add_library(paging
   SOURCES ${sources}
-  LIBRARIES ff_image_proto ff_records_proto ff_system ff_transport absl::synchronization)
+  LIBRARIES ff_image_file_proto ff_records_proto ff_system ff_transport absl::synchronization)
 
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(paging_testing

@@ -23,6 +23,9 @@ struct GenerationConfig {
   proto::ImageLayout layout;  // Has passed ValidateDescriptor.
   uid_t owner_uid = 0;        // Only images of the same user supply pages.
   uint64_t affinity_key = 0;  // Equal for the parents of one user that have loaded the same index.
+  // Equal for all launches of one image, and what deltas call it. Empty means `secret.id`.
+  std::string image_id;
+  bool is_stored = false;  // The image belongs to a detached parent, and may be cached on disk.
   // Its runs are sorted and lie within `layout`. Nothing has checked their base_first_page.
   proto::ImageDelta delta;
   // The sorted mappings that a private mapping of the image file can stand for.

@@ -70,6 +70,12 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
 
 std::vector<ResidentImage> Pager::ListImages() const { return context_->cache.ListImages(); }
 
+std::vector<std::string> Pager::ListStoredImageIds() const {
+  return context_->cache.ListStoredImageIds();
+}
+
+void Pager::RemoveImage(const std::string& image_id) { context_->cache.RemoveImage(image_id); }
+
 uint64_t Pager::GetStoredBytes() const { return context_->cache.GetStoredBytes(); }
 
 uint64_t Pager::GetIdleBytes() const { return context_->cache.GetIdleBytes(); }

@@ -31,6 +31,11 @@ class Pager {
   // Returns this host's images, the most recently used first. Cheap enough to poll.
   std::vector<ResidentImage> ListImages() const;
 
+  // Returns the image_id of each image in memory or on disk that was opened with is_stored.
+  std::vector<std::string> ListStoredImageIds() const;
+  // Deletes the image from the disk cache, and from memory as soon as no generation has it open.
+  void RemoveImage(const std::string& image_id);
+
   // Returns the memory of all images.
   uint64_t GetStoredBytes() const;
   // Returns the part of that which belongs to no open generation, and so can be evicted.

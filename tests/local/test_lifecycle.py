@@ -228,3 +228,15 @@ def test_recovery_returns_once_the_host_is_ready(create_pool, fault, recovery):
     wait_until(lambda: get_host_states(pool)["host1"] == "down")
     pool.inject_fault("host1", recovery)
     assert get_host_states(pool)["host1"] == "ready"
+
+
+def test_pool_returns_with_its_data_after_a_reboot_of_every_node(create_pool):
+    pool = create_pool(1)
+    pool.run_etcdctl("store0", "put", "key", "value")
+    marker = pool.get_data_directory("host0") / "marker"
+    marker.touch()
+    pool.inject_fault("host0,store0,store1", "kill")
+    pool.inject_fault("host0,store0,store1,store2", "reboot")
+    wait_until(lambda: get_host_states(pool) == {"host0": "ready"})
+    assert pool.run_etcdctl("store2", "get", "key", "--print-value-only") == "value\n"
+    assert marker.exists()

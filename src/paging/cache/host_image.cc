@@ -29,7 +29,7 @@ HostImage::HostImage(proto::ImageLayout layout, std::span<const AddressRange> ma
   }
 }
 
-absl::Status HostImage::AttachFile(std::shared_ptr<ImageFile> file, FileAccess access) {
+absl::Status HostImage::AttachFile(std::shared_ptr<BackingFile> file, FileAccess access) {
   file_ = std::move(file);
   file_access_ = access;
   const uint64_t size_bytes = (index_.GetAllPages().page_count + 1) * kPageSize;

@@ -11,10 +11,10 @@
 
 #include "memory/anonymous_mapping.h"
 #include "memory/image_mapping.h"
+#include "paging/cache/backing_file.h"
 #include "paging/cache/image_digests.h"
-#include "paging/cache/image_file.h"
-#include "paging/cache/image_index.h"
 #include "paging/cache/mapped_extents.h"
+#include "paging/image_index.h"
 #include "paging/options.h"
 #include "paging/page_runs.h"
 
@@ -24,7 +24,7 @@ namespace flockfork {
 // the image must be idle: no process, transport or other call uses it, but CopyMatchingPages may
 // run.
 //
-// The pages of the mapped extents are in an ImageFile, and all others in the daemon's own memory.
+// The pages of the mapped extents are in a BackingFile, and all others in the daemon's own memory.
 // An image can also read the file of an earlier generation that is still in use. It then keeps the
 // pages that differ in the daemon's memory too. See journal/host-images.md.
 class HostImage {
@@ -36,7 +36,7 @@ class HostImage {
             const PagerOptions& options);
 
   // `file` is null if there are no mapped extents. If it is not new, InheritPages must follow.
-  absl::Status AttachFile(std::shared_ptr<ImageFile> file, FileAccess access);
+  absl::Status AttachFile(std::shared_ptr<BackingFile> file, FileAccess access);
 
   // Returns how many pages InheritPages would find in the file of `base`.
   uint64_t CountInheritablePages(const HostImage& base, const proto::ImageDelta::Base& delta) const;
@@ -107,7 +107,7 @@ class HostImage {
   const bool uses_huge_pages_;
   ImageDigests digests_;
 
-  std::shared_ptr<ImageFile> file_;
+  std::shared_ptr<BackingFile> file_;
   FileAccess file_access_ = FileAccess::kWritable;
   // Both have each page at its page index.
   AnonymousMapping file_view_;

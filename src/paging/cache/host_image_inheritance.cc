@@ -131,7 +131,7 @@ void HostImage::PunchUnusedRanges() const {
     file_->PunchHole({gap_address, region.range.address - gap_address});
     gap_address = region.range.GetEnd();
   }
-  file_->PunchHole({gap_address, ImageFile::kSizeBytes - gap_address});
+  file_->PunchHole({gap_address, BackingFile::kSizeBytes - gap_address});
   for (const proto::PageRun& run : index_.GetLayout().zero_runs()) {
     PartitionRange({run.first_page(), run.page_count()}, extents_.GetHugeBlockPages(),
                    [&](PageRange part, bool is_huge) {

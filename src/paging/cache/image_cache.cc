@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "paging/cache/indirect_delta.h"
+#include "system/image_file_system.h"
 
 namespace flockfork {
 namespace {
@@ -63,7 +64,9 @@ absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationCo
   Entry entry{.owner_uid = config.owner_uid,
               .affinity_key = config.affinity_key,
               .generation_id = {config.secret.id.begin(), config.secret.id.end()},
+              .is_stored = config.is_stored,
               .delta = config.delta};
+  if (!config.image_id.empty()) entry.generation_id = config.image_id;
   const absl::MutexLock lock(&mutex_);
   const auto earlier = FindEntry(entry.owner_uid, entry.generation_id);
   if (earlier != entries_.end() && earlier->is_open) {
@@ -128,7 +131,7 @@ absl::Status ImageCache::AttachNewFile(Entry& entry) {
     if (!directory_.IsValid()) {
       FF_ASSIGN_OR_RETURN(directory_, CreateImageFileSystem());
     }
-    FF_ASSIGN_OR_RETURN(entry.file, ImageFile::Create(directory_.Get()));
+    FF_ASSIGN_OR_RETURN(entry.file, BackingFile::Create(directory_.Get()));
   }
   return entry.image->AttachFile(entry.file, HostImage::FileAccess::kWritable);
 }
@@ -282,6 +285,21 @@ std::vector<ResidentImage> ImageCache::ListImages() const {
   return images;
 }
 
+std::vector<std::string> ImageCache::ListStoredImageIds() const {
+  std::vector<std::string> image_ids;
+  const absl::MutexLock lock(&mutex_);
+  for (const Entry& entry : entries_) {
+    if (entry.is_stored) image_ids.push_back(entry.generation_id);
+  }
+  return image_ids;
+}
+
+void ImageCache::RemoveImage(const std::string& image_id) {
+  const absl::MutexLock lock(&mutex_);
+  for (Entry& entry : entries_) entry.is_superseded |= entry.generation_id == image_id;
+  RemoveObsoleteImages();
+}
+
 uint64_t ImageCache::GetStoredBytes() const {
   const absl::MutexLock lock(&mutex_);
   return MeasureUsage().total_bytes;
@@ -300,7 +318,7 @@ uint64_t ImageCache::GetOpenBytes() const {
 
 ImageCache::Usage ImageCache::MeasureUsage() const {
   Usage usage;
-  absl::flat_hash_set<const ImageFile*> counted_files = {nullptr};
+  absl::flat_hash_set<const BackingFile*> counted_files = {nullptr};
   for (const bool is_open : {true, false}) {
     for (const Entry& entry : entries_) {
       if (entry.is_open != is_open) continue;

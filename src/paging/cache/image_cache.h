@@ -42,6 +42,8 @@ class ImageCache {
   // See Pager.
   void ReserveMemory(uint64_t total_bytes);
   std::vector<ResidentImage> ListImages() const;
+  std::vector<std::string> ListStoredImageIds() const;
+  void RemoveImage(const std::string& image_id);
   uint64_t GetStoredBytes() const;
   uint64_t GetIdleBytes() const;
   uint64_t GetOpenBytes() const;
@@ -52,10 +54,11 @@ class ImageCache {
     uid_t owner_uid = 0;
     uint64_t affinity_key = 0;
     std::string generation_id;
+    bool is_stored = false;
     proto::ImageDelta delta;
     UseFrequency frequency;  // The image that was opened last has all uses of its affinity key.
     std::shared_ptr<HostImage> image;
-    std::shared_ptr<ImageFile> file;  // That of `image`.
+    std::shared_ptr<BackingFile> file;  // That of `image`.
     bool is_open = true;
     // Its parent alternates with another one of the same data, so recycling would cost both.
     bool is_protected = false;

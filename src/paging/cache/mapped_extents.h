@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "memory/page_set.h"
-#include "paging/cache/image_index.h"
 #include "paging/cache/region_table.h"
+#include "paging/image_index.h"
 
 namespace flockfork {
 

@@ -6,7 +6,7 @@
 
 #include "base/condition_variable.h"
 #include "base/time.h"
-#include "paging/cache/image_index.h"
+#include "paging/image_index.h"
 #include "paging/page_runs.h"
 
 namespace flockfork {

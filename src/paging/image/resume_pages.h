@@ -8,7 +8,7 @@
 #include <string>
 
 #include "memory/page_source.h"
-#include "paging/cache/image_index.h"
+#include "paging/image_index.h"
 #include "paging/page_runs.h"
 
 namespace flockfork {

@@ -1,4 +1,4 @@
-#include "paging/cache/image_index.h"
+#include "paging/image_index.h"
 
 #include <utility>
 

@@ -18,6 +18,7 @@ class ImageIndex {
 
   // A page that is not data is padding, or zero by an explicit record.
   bool IsData(PageIndex page) const { return data_pages_.Contains(page); }
+  const PageSet& GetDataPages() const { return data_pages_; }
   uint64_t CountDataPages(PageRange range) const { return data_pages_.Count(range); }
   uint64_t GetDataBytes() const { return data_bytes_; }
   // Counts the data pages outside served files.

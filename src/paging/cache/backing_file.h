@@ -11,18 +11,14 @@
 
 namespace flockfork {
 
-// Returns the root directory of a new tmpfs that is attached to no mount namespace. Unlike a memfd,
-// its files get huge pages whatever the system's shmem_enabled setting is, except for "deny".
-absl::StatusOr<UniqueFd> CreateImageFileSystem();
-
 // A sparse, unlinked tmpfs file whose offsets are guest addresses. Thread-safe.
-class ImageFile {
+class BackingFile {
  public:
   // The growth of any mapping stays within the file, where userfaultfd can answer it.
   static constexpr uint64_t kSizeBytes = uint64_t{1} << 48;
 
   // `directory_fd` is a result of CreateImageFileSystem. Calls for it must not overlap.
-  static absl::StatusOr<std::shared_ptr<ImageFile>> Create(int directory_fd);
+  static absl::StatusOr<std::shared_ptr<BackingFile>> Create(int directory_fd);
 
   int GetWritableFd() const { return writable_fd_.Get(); }
   int GetReadOnlyFd() const { return read_only_fd_.Get(); }
