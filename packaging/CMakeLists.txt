@@ -39,6 +39,8 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS libcurl4)  # It is loaded with dlopen.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS ca-certificates)
 # Only the hosts of the etcd members, and machines that run local pools, need these.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-client, etcd-server, iproute2, nftables, python3")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing, and for the tests conda-forge's Apptainer.
+# Installs the Debian 12 packages that are missing, and for the tests conda-forge's Apptainer and MinIO.
 #
 # Usage: scripts/install-dependencies.sh [--no-test-tools]
 #
@@ -11,7 +11,7 @@ build_packages=(
   libabsl-dev libarchive-dev libcli11-dev libfuse3-dev libgmock-dev libgrpc++-dev libgtest-dev
   libhts3 libipsec-mb-dev libisal-dev liblz4-dev libminimap2-dev libprotobuf-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
-  libcpp-httplib-dev
+  libcpp-httplib-dev libcurl4-openssl-dev libtinyxml2-dev
   protobuf-compiler protobuf-compiler-grpc zlib1g-dev
 )
 runtime_packages=(etcd-client etcd-server iproute2 minimap2 nftables samtools util-linux)
@@ -22,6 +22,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
   fastp seqtk
+  glusterfs-client glusterfs-server python3-boto3
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   curl git isal lz4 man-db zstd
@@ -49,18 +50,18 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# Debian 12 has no package of Apptainer.
-install_apptainer() {
-  local prefix=/usr/local/lib/flockfork-apptainer micromamba_path
-  if [[ -x $prefix/bin/apptainer ]] || command -v apptainer >/dev/null; then return; fi
+# Installs the program $1, which Debian 12 lacks, from conda-forge's package $2.
+install_conda_program() {
+  local prefix=/usr/local/lib/flockfork-$1 micromamba_path
+  if [[ -x $prefix/bin/$1 ]] || command -v "$1" >/dev/null; then return; fi
   # --quiet would also suppress the errors.
   if micromamba_path=$(command -v micromamba) &&
     run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
-      --override-channels --channel conda-forge apptainer >/dev/null; then
+      --override-channels --channel conda-forge "$2" >/dev/null; then
     return
   fi
-  echo "$0: apptainer is not in PATH, and micromamba is missing or has failed, so the tests with" \
-    "Apptainer will fail; install one of them and run this script again" >&2
+  echo "$0: $1 is not in PATH, and micromamba is missing or has failed, so the tests with" \
+    "$1 will fail; install one of them and run this script again" >&2
 }
 
 install_debian_packages() {
@@ -100,4 +101,7 @@ install_debian_packages() {
 }
 
 install_debian_packages
-[[ ${1-} == --no-test-tools ]] || install_apptainer
+if [[ ${1-} != --no-test-tools ]]; then
+  install_conda_program apptainer apptainer
+  install_conda_program minio minio-server
+fi

@@ -25,12 +25,15 @@ for name in etcd etcdctl minimap2 "$@"; do
   path=$(command -v "$name") || { echo "$0: program \"$name\" not found" >&2 && exit 1; }
   programs+=("$path")
 done
-mapfile -t libraries < <(list_libraries "${programs[@]}")
+curl_path=/usr/lib/x86_64-linux-gnu/libcurl.so.4 # It is loaded with dlopen.
+mapfile -t libraries < <(list_libraries "${programs[@]}" "$curl_path")
 
 rm -rf "${bundle:?}/bin" "${bundle:?}/lib"
 mkdir -p "$bundle/bin" "$bundle/lib"
 cp "${programs[@]}" "$repository/scripts/start-host.sh" "$bundle/bin"
 cp "${libraries[@]}" "$bundle/lib"
+cp "$curl_path" "$bundle/lib"
+patchelf --force-rpath --set-rpath "\$ORIGIN" "$bundle/lib/${curl_path##*/}"
 cp --archive "$build_directory"/lib/* "$bundle/lib"
 
 # Unlike DT_RUNPATH, DT_RPATH also applies to the libraries' own dependencies. Go programs need

@@ -17,6 +17,8 @@ namespace {
 using PathsByName = std::map<std::string, std::string>;
 
 constexpr char kLinkerPath[] = "/lib64/ld-linux-x86-64.so.2";  // Fixed by the ABI.
+constexpr char kLibraryDirectory[] = "/usr/lib/x86_64-linux-gnu";
+constexpr char kCertificatesPath[] = "/etc/ssl/certs/ca-certificates.crt";
 
 absl::Status AddProgramFiles(const std::filesystem::path& program_path, PathsByName& paths) {
   paths[program_path.filename()] = program_path;
@@ -25,6 +27,20 @@ absl::Status AddProgramFiles(const std::filesystem::path& program_path, PathsByN
   for (const absl::string_view line : absl::StrSplit(listing, '\n')) {
     const std::vector<std::string> parts = absl::StrSplit(absl::StripAsciiWhitespace(line), " => ");
     if (parts.size() == 2) paths[parts[0]] = parts[1].substr(0, parts[1].rfind(" ("));
+  }
+  return absl::OkStatus();
+}
+
+// The worker opens these only for a URL, so a host can lack them.
+absl::Status AddHttpClientFiles(const std::filesystem::path& program_directory,
+                                PathsByName& paths) {
+  if (access(kCertificatesPath, R_OK) == 0) {
+    paths[worker_directory::kCertificatesName] = kCertificatesPath;
+  }
+  for (const std::filesystem::path& directory :
+       {program_directory / "../lib", {kLibraryDirectory}}) {
+    const std::filesystem::path path = directory / worker_directory::kCurlLibraryName;
+    if (access(path.c_str(), R_OK) == 0) return AddProgramFiles(path, paths);
   }
   return absl::OkStatus();
 }
@@ -62,6 +78,7 @@ absl::StatusOr<WorkerMount> WorkerMount::Create(const std::filesystem::path& pro
   for (const char* name : {worker_directory::kWorkerName, worker_directory::kEncoderName}) {
     FF_RETURN_IF_ERROR(AddProgramFiles(program_directory / name, paths));
   }
+  FF_RETURN_IF_ERROR(AddHttpClientFiles(program_directory, paths));
   FF_ASSIGN_OR_RETURN(UniqueFd tree, std::async(std::launch::async, BindFilesInTree, paths).get());
   return WorkerMount(std::move(tree));
 }

@@ -1,25 +1,35 @@
 #include "output/cleanup_process.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <climits>
 #include <csignal>
+#include <functional>
 #include <map>
 
+#include "base/file_io.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
+#include "base/text_file.h"
 #include "output/file_identity.h"
 
 namespace flockfork {
 namespace {
 
 struct Request {
-  std::pair<uint64_t, int64_t> identity;  // From ReadFileIdentity. Zeros cancel the cleanup.
-  std::array<char, PATH_MAX + 1> path{};
+  CleanupFunction function = nullptr;     // Its argument is in an attached file.
+  std::pair<uint64_t, int64_t> identity;  // From ReadFileIdentity, if `key` is a path.
+  std::array<char, PATH_MAX + 1> key{};
 };
 
 int connection_fd = -1;
+
+void RemoveEntry(const std::string& path, std::pair<uint64_t, int64_t> identity) {
+  std::error_code error;
+  if (ReadFileIdentity(path) == identity) std::filesystem::remove_all(path, error);
+}
 
 void ServeRequests(int fd) {
   sigset_t signals;
@@ -28,20 +38,26 @@ void ServeRequests(int fd) {
   prctl(PR_SET_NAME, "ff-map-cleanup");
   dup2(fd, STDIN_FILENO);
   close_range(STDOUT_FILENO, UINT32_MAX, /*flags=*/0);
-  std::map<std::string, std::pair<uint64_t, int64_t>> identities_by_path;
-  for (Request request; ReceiveAll(STDIN_FILENO, &request, sizeof request) == 0;) {
-    identities_by_path[request.path.data()] = request.identity;
+  std::map<std::string, std::function<void()>> actions;
+  Request request;
+  for (UniqueFd file; ReceiveAll(STDIN_FILENO, &request, sizeof request, &file) == 0;
+       file.Reset()) {
+    const std::string key = request.key.data();
+    if (request.function != nullptr) {
+      actions[key] =
+          std::bind_front(request.function, ReadToEnd(file.Get(), key, SSIZE_MAX).value_or(""));
+    } else if (request.identity.first != 0) {
+      actions[key] = std::bind_front(RemoveEntry, key, request.identity);
+    } else {
+      actions.erase(key);
+    }
   }
-  for (const auto& [path, identity] : identities_by_path) {
-    std::error_code error;
-    if (identity.first != 0 && ReadFileIdentity(path) == identity)
-      std::filesystem::remove_all(path, error);
-  }
+  for (const auto& [key, action] : actions) action();
 }
 
-void SendRequest(Request request, const std::filesystem::path& path) {
-  path.native().copy(request.path.data(), PATH_MAX);
-  if (connection_fd >= 0) SendAll(connection_fd, &request, sizeof request);
+void SendRequest(Request request, const std::string& key, int attached_fd = -1) {
+  key.copy(request.key.data(), PATH_MAX);
+  if (connection_fd >= 0) SendAll(connection_fd, &request, sizeof request, attached_fd);
 }
 
 }  // namespace
@@ -60,9 +76,17 @@ void StartCleanupProcess() {
 }
 
 void ScheduleCleanup(const std::filesystem::path& path) {
-  SendRequest({ReadFileIdentity(path)}, path);
+  SendRequest({.identity = ReadFileIdentity(path)}, path);
 }
 
-void CancelCleanup(const std::filesystem::path& path) { SendRequest({}, path); }
+void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
+                         const std::string& argument) {
+  const UniqueFd file(memfd_create("cleanup-argument", MFD_CLOEXEC));
+  if (WriteFullyAt(file.Get(), 0, std::as_bytes(std::span(argument))).ok()) {
+    SendRequest({.function = function}, key, file.Get());
+  }
+}
+
+void CancelCleanup(const std::string& key) { SendRequest({}, key); }
 
 }  // namespace flockfork

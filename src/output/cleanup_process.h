@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace flockfork {
 
@@ -12,6 +13,12 @@ void StartCleanupProcess();
 // Has the entry that is now at `path` deleted recursively, unless another has replaced it by then.
 void ScheduleCleanup(const std::filesystem::path& path);
 
-void CancelCleanup(const std::filesystem::path& path);
+// Has `function`, which is part of the executable, called with `argument`.
+using CleanupFunction = void (*)(const std::string& argument);
+void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
+                         const std::string& argument);
+
+// `key` is a path of ScheduleCleanup, or a key of ScheduleCleanupCall.
+void CancelCleanup(const std::string& key);
 
 }  // namespace flockfork

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/file_io.h"
-#include "base/random.h"
 #include "base/spool_file.h"
 #include "base/text_file.h"
 #include "output/cleanup_process.h"
@@ -78,8 +77,7 @@ absl::StatusOr<OutputFile> OutputFile::CreateTemporary(const std::string& path,
                                                        const std::filesystem::path& real_path,
                                                        mode_t mode,
                                                        OutputFormatCheck format_check) {
-  const std::filesystem::path temporary_path =
-      real_path.parent_path() / absl::StrFormat(".flockfork-map-%08x", GenerateRandom<uint32_t>());
+  const std::filesystem::path temporary_path = real_path.parent_path() / GenerateHiddenName();
   UniqueFd fd(open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!fd.IsValid()) {
     return MakeErrnoError("cannot create output %s in the directory %s", path,
@@ -168,6 +166,13 @@ absl::Status OutputFile::Commit() {
   std::vector<std::string> index_paths = ListIndexPaths(path_);
   std::ranges::move(ListIndexPaths(given_path_), std::back_inserter(index_paths));
   return ReplaceFile(temporary_path_, path_, index_paths);
+}
+
+absl::Status OutputFile::CommitContent(std::string_view content) {
+  absl::Status status = Write(content);
+  if (status.ok()) status = Commit();
+  if (!status.ok()) Discard();
+  return status;
 }
 
 void OutputFile::Discard() const {

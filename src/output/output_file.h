@@ -55,6 +55,9 @@ class OutputFile {
   // that it replaces.
   absl::Status Commit();
 
+  // Calls Write and Commit, and after an error Discard.
+  absl::Status CommitContent(std::string_view content);
+
   // Deletes the temporary file. Can be called while another thread is blocked in Write.
   void Discard() const;
 

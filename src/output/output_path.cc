@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
 #include "base/unique_fd.h"
@@ -101,6 +102,10 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
   return absl::ErrnoToStatus(error.value(), "cannot create output " + path.string());
 }
 
+std::string GenerateHiddenName() {
+  return absl::StrFormat(".flockfork-map-%016x", GenerateRandom<uint64_t>());
+}
+
 bool IsDescriptorLink(const std::filesystem::path& path) {
   return path.native().starts_with("/proc/") && path.parent_path().filename() == "fd";
 }
@@ -158,9 +163,8 @@ absl::Status ReplaceFile(const std::filesystem::path& temporary_path,
   Replacement replacement{temporary_path, path, path.parent_path()};
   for (const std::filesystem::path index_path : index_paths) {
     if (std::error_code error; !exists(symlink_status(index_path, error))) continue;
-    replacement.index_renames.emplace_back(
-        index_path, index_path.parent_path() / absl::StrCat(temporary_path.filename().native(), ".",
-                                                            replacement.index_renames.size()));
+    replacement.index_renames.emplace_back(index_path,
+                                           index_path.parent_path() / GenerateHiddenName());
   }
   const bool has_index = !replacement.index_renames.empty();
   return absl::ErrnoToStatus(has_index ? ApplyInChild(replacement) : ApplyReplacement(replacement),

@@ -13,6 +13,9 @@ namespace flockfork {
 // for which IsDescriptorLink is true is not followed.
 absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::path& path);
 
+// Returns a random name for a temporary file or directory.
+std::string GenerateHiddenName();
+
 // Returns whether the canonical `path` has the form /proc/PID/fd/N.
 bool IsDescriptorLink(const std::filesystem::path& path);
 

@@ -9,6 +9,8 @@ namespace flockfork::worker_directory {
 
 inline constexpr char kLinkerName[] = "ld.so";
 inline constexpr char kEncoderName[] = "flockfork-encode";
+inline constexpr char kCurlLibraryName[] = "libcurl.so.4";
+inline constexpr char kCertificatesName[] = "ca-certificates.crt";
 // Its arguments are channel_protocol::kVersion, the directory's descriptor and the guest socket.
 inline constexpr char kWorkerName[] = "flockfork-worker";
 

@@ -1,0 +1,134 @@
+#include "storage/credential_source.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/subprocess.h"
+#include "base/text_file.h"
+#include "storage/aws_profile.h"
+#include "storage/url.h"
+
+namespace flockfork {
+namespace {
+
+// A task keeps the keys with which it was queued, so they are renewed early.
+constexpr absl::Duration kRenewalMargin = absl::Minutes(15);
+constexpr absl::Duration kMinRenewalInterval = absl::Seconds(1);
+
+// These values become parts of a request's headers.
+absl::Status CheckS3Settings(const proto::StorageCredentials& credentials) {
+  if (credentials.access_key_id().empty() != credentials.secret_access_key().empty()) {
+    return absl::InvalidArgumentError(
+        "the credentials are incomplete; set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  }
+  if (!std::ranges::all_of(credentials.access_key_id() + credentials.session_token(),
+                           absl::ascii_isgraph)) {
+    return absl::InvalidArgumentError(
+        "AWS_ACCESS_KEY_ID and AWS_SESSION_TOKEN must contain no space or control character");
+  }
+  if (!std::ranges::all_of(credentials.region(), [](char character) {
+        return absl::ascii_isalnum(character) || character == '-' || character == '_';
+      })) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "AWS_REGION is \"%s\", which is not a region's name", credentials.region()));
+  }
+  if (credentials.endpoint_url().empty() || IsHttpUrl(credentials.endpoint_url())) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("AWS_ENDPOINT_URL must start with http:// or https://");
+}
+
+std::string GetJsonText(const nlohmann::json& object, const char* key) {
+  const auto entry = object.find(key);
+  return entry != object.end() && entry->is_string() ? entry->get<std::string>() : "";
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<CredentialSource>> CredentialSource::Load(
+    const std::vector<std::string>& names) {
+  auto source = std::make_shared<CredentialSource>();
+  if (std::ranges::none_of(names, IsUrl)) return source;
+  const absl::MutexLock lock(&source->mutex_);
+  proto::StorageCredentials& credentials = source->credentials_;
+  for (const std::string& name : names) {
+    if (IsHttpUrl(name)) credentials.add_urls(name);
+  }
+  credentials.set_http_proxy(ReadFirstVariable({"http_proxy", "all_proxy", "ALL_PROXY"}));
+  credentials.set_https_proxy(
+      ReadFirstVariable({"https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"}));
+  credentials.set_no_proxy(ReadFirstVariable({"no_proxy", "NO_PROXY"}));
+  if (std::ranges::any_of(names, IsS3Url)) FF_RETURN_IF_ERROR(source->LoadS3Settings());
+  if (credentials.urls().empty() && credentials.endpoint_url().starts_with("http:")) return source;
+  const std::string certificate_path =
+      ReadFirstVariable({"AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"});
+  if (!certificate_path.empty()) {
+    FF_ASSIGN_OR_RETURN(*credentials.mutable_ca_certificates(), ReadTextFile(certificate_path));
+  }
+  return source;
+}
+
+proto::StorageCredentials CredentialSource::GetCredentials() {
+  const absl::MutexLock lock(&mutex_);
+  // After a failure, the old keys serve until the server reports their expiry.
+  if (absl::Now() >= renewal_time_) RunCredentialProcess().IgnoreError();
+  return credentials_;
+}
+
+absl::Status CredentialSource::LoadS3Settings() {
+  FF_ASSIGN_OR_RETURN(AwsProfile profile, ReadAwsProfile());
+  profile.try_emplace("region", "us-east-1");
+  const std::string region = ReadFirstVariable({"AWS_REGION", "AWS_DEFAULT_REGION"});
+  credentials_.set_region(region.empty() ? profile["region"] : region);
+  const std::string endpoint_url = ReadFirstVariable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+  credentials_.set_endpoint_url(endpoint_url.empty() ? profile["endpoint_url"] : endpoint_url);
+  if (!ReadFirstVariable({"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}).empty()) {
+    credentials_.set_access_key_id(ReadFirstVariable({"AWS_ACCESS_KEY_ID"}));
+    credentials_.set_secret_access_key(ReadFirstVariable({"AWS_SECRET_ACCESS_KEY"}));
+    credentials_.set_session_token(ReadFirstVariable({"AWS_SESSION_TOKEN"}));
+  } else if (profile.contains("role_arn") || profile.contains("sso_account_id")) {
+    return absl::InvalidArgumentError(
+        "the AWS profile needs a role or single sign-on; select a profile with "
+        "`credential_process = aws configure export-credentials --profile NAME`");
+  } else if (profile.contains("credential_process") && !profile.contains("aws_access_key_id")) {
+    process_command_ = profile["credential_process"];
+    return AddContext(RunCredentialProcess(), "the AWS profile's credential_process failed");
+  } else {
+    credentials_.set_access_key_id(profile["aws_access_key_id"]);
+    credentials_.set_secret_access_key(profile["aws_secret_access_key"]);
+    credentials_.set_session_token(profile["aws_session_token"]);
+  }
+  return CheckS3Settings(credentials_);
+}
+
+absl::Status CredentialSource::RunCredentialProcess() {
+  // As an argument, the command would appear in an error's message.
+  const absl::StatusOr<std::string> output = RunProgram({"sh"}, process_command_);
+  const absl::Time now = absl::Now();
+  renewal_time_ = now + kMinRenewalInterval;
+  FF_RETURN_IF_ERROR(output.status());
+  const auto reply = nlohmann::json::parse(*output, nullptr, /*allow_exceptions=*/false);
+  proto::StorageCredentials credentials = credentials_;
+  credentials.set_access_key_id(GetJsonText(reply, "AccessKeyId"));
+  credentials.set_secret_access_key(GetJsonText(reply, "SecretAccessKey"));
+  credentials.set_session_token(GetJsonText(reply, "SessionToken"));
+  if (credentials.access_key_id().empty() || credentials.secret_access_key().empty()) {
+    return absl::InvalidArgumentError("it must print JSON with AccessKeyId and SecretAccessKey");
+  }
+  FF_RETURN_IF_ERROR(CheckS3Settings(credentials));
+  credentials_ = std::move(credentials);
+  absl::Time expiry_time;
+  if (absl::ParseTime(absl::RFC3339_full, GetJsonText(reply, "Expiration"), &expiry_time,
+                      nullptr)) {
+    renewal_time_ =
+        std::max(renewal_time_, expiry_time - std::min(kRenewalMargin, (expiry_time - now) / 2));
+  } else {
+    renewal_time_ = absl::InfiniteFuture();
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

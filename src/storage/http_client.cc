@@ -1,0 +1,267 @@
+#include "storage/http_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/synchronization/mutex.h>
+
+#include <array>
+
+#include "base/random.h"
+#include "base/sleep.h"
+#include "storage/curl_library.h"
+
+namespace flockfork {
+namespace {
+
+using CurlLong = long;  // NOLINT(google-runtime-int)
+
+constexpr Duration kRetryTimeout = 120s;
+constexpr Duration kFirstContactTimeout = 2s;
+// Doubles after each stall, so that a server that is always slow still succeeds.
+constexpr Duration kFirstStallTimeout = 10s;
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr size_t kMaxBufferedBodyBytes = size_t{16} << 20;
+constexpr CurlLong kTransferBufferBytes = 512 << 10;
+constexpr CurlLong kMaxRedirectCount = 10;
+
+// Each handle keeps its connection open.
+struct HandlePool {
+  absl::Mutex mutex;
+  std::vector<CURL*> idle_handles ABSL_GUARDED_BY(mutex);
+  std::string certificate_path;
+};
+
+HandlePool& GetHandlePool() {
+  static auto* const pool = new HandlePool;
+  return *pool;
+}
+
+bool IsTemporaryStatus(int status_code) {
+  return status_code == 408 || status_code == 429 || status_code == 500 ||
+         (status_code >= 502 && status_code <= 504);
+}
+
+bool IsConnectionFailure(CURLcode code) {
+  return code == CURLE_COULDNT_CONNECT || code == CURLE_COULDNT_RESOLVE_HOST ||
+         code == CURLE_COULDNT_RESOLVE_PROXY || code == CURLE_SSL_CONNECT_ERROR;
+}
+
+bool IsInterruption(CURLcode code) {
+  return code == CURLE_ABORTED_BY_CALLBACK || code == CURLE_OPERATION_TIMEDOUT ||
+         code == CURLE_PARTIAL_FILE || code == CURLE_GOT_NOTHING || code == CURLE_SEND_ERROR ||
+         code == CURLE_RECV_ERROR || code == CURLE_HTTP2 || code == CURLE_HTTP2_STREAM;
+}
+
+// One attempt of a request.
+class Transfer {
+ public:
+  Transfer(const CurlLibrary& curl, const HttpRequest& request, const StorageAccess& access,
+           Duration stall_timeout)
+      : curl_(curl), request_(request), access_(access), stall_timeout_(stall_timeout) {
+    HandlePool& pool = GetHandlePool();
+    const absl::MutexLock lock(&pool.mutex);
+    if (pool.idle_handles.empty()) pool.idle_handles.push_back(curl_.create_handle());
+    handle_ = pool.idle_handles.back();
+    pool.idle_handles.pop_back();
+  }
+  Transfer(const Transfer&) = delete;
+  ~Transfer() {
+    if (handle_ == nullptr) return;
+    curl_.reset_handle(handle_);
+    curl_.free_list(header_list_);
+    HandlePool& pool = GetHandlePool();
+    const absl::MutexLock lock(&pool.mutex);
+    pool.idle_handles.push_back(handle_);
+  }
+
+  CURLcode RunTransfer() {
+    if (handle_ == nullptr) return CURLE_OUT_OF_MEMORY;
+    SetRequestOptions();
+    SetConnectionOptions();
+    SetCallbacks();
+    const CURLcode code = curl_.perform_transfer(handle_);
+    const char* address = nullptr;
+    curl_.get_info(handle_, CURLINFO_PRIMARY_IP, &address);
+    const std::string_view peer = address == nullptr ? "" : address;
+    response_.has_loopback_peer = peer.starts_with("127.") || peer == "::1";
+    return is_complete_ ? CURLE_OK : code;
+  }
+
+  HttpResponse& GetResponse() { return response_; }
+
+  bool HasNoNetwork() const {
+    CurlLong error_number = 0;
+    curl_.get_info(handle_, CURLINFO_OS_ERRNO, &error_number);
+    return error_number == ENETUNREACH;
+  }
+
+  std::string DescribeFailure(CURLcode code) const {
+    if (code == CURLE_ABORTED_BY_CALLBACK) {
+      return absl::StrFormat("the server has not answered for %.0f s", ToSeconds(stall_timeout_));
+    }
+    return error_text_[0] != '\0' ? error_text_.data() : curl_.describe_error(code);
+  }
+
+ private:
+  template <typename Value>
+  void SetOption(CURLoption option, Value value) {
+    curl_.set_option(handle_, option, value);
+  }
+
+  void AddHeader(const std::string& line) {
+    header_list_ = curl_.append_to_list(header_list_, line.c_str());
+    FF_CHECK(header_list_ != nullptr);
+  }
+
+  void SetRequestOptions() {
+    SetOption(CURLOPT_URL, request_.url.c_str());
+    SetOption(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+    SetOption(CURLOPT_NOBODY, CurlLong{request_.method == "HEAD"});
+    SetOption(CURLOPT_USERAGENT, "flockfork");
+    SetOption(CURLOPT_PATH_AS_IS, CurlLong{request_.is_s3});
+    SetOption(CURLOPT_FOLLOWLOCATION, CurlLong{!request_.is_s3});
+    SetOption(CURLOPT_MAXREDIRS, kMaxRedirectCount);
+    for (const std::string& line : request_.headers) AddHeader(line);
+    if (request_.method == "PUT" || request_.method == "POST") {
+      SetOption(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
+      SetOption(CURLOPT_POSTFIELDS, request_.body.empty() ? "" : request_.body.data());
+      AddHeader("Content-Type: application/octet-stream");
+    }
+    const proto::StorageCredentials& credentials = access_.credentials;
+    if (request_.is_s3 && !credentials.access_key_id().empty()) {
+      SetOption(CURLOPT_AWS_SIGV4, absl::StrCat("aws:amz:", credentials.region(), ":s3").c_str());
+      SetOption(CURLOPT_USERNAME, credentials.access_key_id().c_str());
+      SetOption(CURLOPT_PASSWORD, credentials.secret_access_key().c_str());
+      if (!credentials.session_token().empty()) {
+        AddHeader("x-amz-security-token: " + credentials.session_token());
+      }
+    }
+    SetOption(CURLOPT_HTTPHEADER, header_list_);
+  }
+
+  void SetConnectionOptions() {
+    const proto::StorageCredentials& credentials = access_.credentials;
+    SetOption(CURLOPT_NOSIGNAL, CurlLong{1});
+    SetOption(CURLOPT_PROTOCOLS_STR, "http,https");
+    SetOption(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
+    SetOption(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
+    // Empty values too override the environment, which in a worker is the parent's.
+    const bool is_https = absl::StartsWithIgnoreCase(request_.url, "https:");
+    SetOption(CURLOPT_PROXY,
+              (is_https ? credentials.https_proxy() : credentials.http_proxy()).c_str());
+    SetOption(CURLOPT_NOPROXY, credentials.no_proxy().c_str());
+    const std::string& certificates = credentials.ca_certificates();
+    const std::string& certificate_path = GetHandlePool().certificate_path;
+    if (certificates.empty() && certificate_path.empty()) return;
+    SetOption(CURLOPT_CAPATH, nullptr);
+    SetOption(CURLOPT_CAINFO, certificates.empty() ? certificate_path.c_str() : nullptr);
+    curl_blob blob{const_cast<char*>(certificates.data()), certificates.size(), CURL_BLOB_COPY};
+    if (!certificates.empty()) SetOption(CURLOPT_CAINFO_BLOB, &blob);
+  }
+
+  void SetCallbacks() {
+    SetOption(CURLOPT_ERRORBUFFER, error_text_.data());
+    SetOption(CURLOPT_HEADERFUNCTION, &ReceiveHeader);
+    SetOption(CURLOPT_WRITEFUNCTION, &ReceiveBody);
+    SetOption(CURLOPT_XFERINFOFUNCTION, &CheckProgress);
+    SetOption(CURLOPT_NOPROGRESS, CurlLong{0});
+    for (const CURLoption option : {CURLOPT_HEADERDATA, CURLOPT_WRITEDATA, CURLOPT_XFERINFODATA}) {
+      SetOption(option, this);
+    }
+  }
+
+  static size_t ReceiveHeader(char* data, size_t /*unit_bytes*/, size_t size, void* context) {
+    auto& transfer = *static_cast<Transfer*>(context);
+    const absl::string_view line(data, size);
+    if (absl::StartsWith(line, "HTTP/")) {
+      CurlLong status_code = 0;
+      transfer.curl_.get_info(transfer.handle_, CURLINFO_RESPONSE_CODE, &status_code);
+      transfer.response_ = {static_cast<int>(status_code)};
+      return size;
+    }
+    const std::pair<absl::string_view, absl::string_view> field =
+        absl::StrSplit(line, absl::MaxSplits(':', 1));
+    transfer.response_.headers[absl::AsciiStrToLower(field.first)] =
+        std::string(absl::StripAsciiWhitespace(field.second));
+    return size;
+  }
+
+  static size_t ReceiveBody(char* data, size_t /*unit_bytes*/, size_t size, void* context) {
+    auto& transfer = *static_cast<Transfer*>(context);
+    HttpResponse& response = transfer.response_;
+    if (response.IsSuccess() && transfer.request_.consume_body != nullptr) {
+      transfer.is_complete_ =
+          !transfer.request_.consume_body(response, response.body_bytes, {data, size});
+    } else {
+      transfer.is_complete_ = response.body.append(data, size).size() > kMaxBufferedBodyBytes;
+    }
+    response.body_bytes += size;
+    transfer.progress_time_ = Clock::now();
+    return transfer.is_complete_ ? 0 : size;
+  }
+
+  static int CheckProgress(void* context, curl_off_t /*response_bytes*/,
+                           curl_off_t /*received_bytes*/, curl_off_t /*request_bytes*/,
+                           curl_off_t sent_bytes) {
+    auto& transfer = *static_cast<Transfer*>(context);
+    const TimePoint now = Clock::now();
+    if (std::exchange(transfer.sent_bytes_, sent_bytes) != sent_bytes)
+      transfer.progress_time_ = now;
+    return static_cast<int>(transfer.access_.stop_token.stop_requested() ||
+                            now - transfer.progress_time_ > transfer.stall_timeout_);
+  }
+
+  const CurlLibrary& curl_;
+  const HttpRequest& request_;
+  const StorageAccess& access_;
+  const Duration stall_timeout_;
+  CURL* handle_ = nullptr;
+  curl_slist* header_list_ = nullptr;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
+  HttpResponse response_;
+  curl_off_t sent_bytes_ = 0;
+  TimePoint progress_time_ = Clock::now();
+  bool is_complete_ = false;
+};
+
+}  // namespace
+
+absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
+                                             const StorageAccess& access) {
+  const absl::StatusOr<CurlLibrary>& curl = LoadCurlLibrary();
+  FF_RETURN_IF_ERROR(curl.status());
+  std::optional<TimePoint> first_failure_time;
+  Duration stall_timeout = kFirstStallTimeout;
+  for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    Transfer transfer(*curl, request, access, stall_timeout);
+    const CURLcode code = transfer.RunTransfer();
+    HttpResponse& response = transfer.GetResponse();
+    first_failure_time = first_failure_time.value_or(Clock::now());
+    const Duration retry_time = Clock::now() - *first_failure_time;
+    if (code == CURLE_OK) {
+      if (!IsTemporaryStatus(response.status_code) &&
+          (request.is_temporary_error == nullptr || !request.is_temporary_error(response))) {
+        return std::move(response);
+      }
+      if (retry_time > kRetryTimeout) return std::move(response);
+    } else {
+      const bool is_server_unknown =
+          IsConnectionFailure(code) && (request.is_first_contact || transfer.HasNoNetwork());
+      if ((!IsConnectionFailure(code) && !IsInterruption(code)) ||
+          retry_time > (is_server_unknown ? kFirstContactTimeout : kRetryTimeout)) {
+        return absl::UnavailableError(transfer.DescribeFailure(code));
+      }
+      if (code == CURLE_ABORTED_BY_CALLBACK) stall_timeout *= 2;
+    }
+    // Jitter keeps the hosts of a job from repeating their requests together.
+    if (!SleepUnlessStopped(delay * (256 + GenerateRandom<uint8_t>()) / 512, access.stop_token)) {
+      return absl::CancelledError("the request was cancelled");
+    }
+  }
+}
+
+void SetDefaultCertificatePath(const std::string& path) { GetHandlePool().certificate_path = path; }
+
+}  // namespace flockfork

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/storage_access.h"
+
+namespace flockfork {
+
+struct HttpResponse {
+  int status_code = 0;
+  std::map<std::string, std::string> headers;  // By lowercase name.
+  std::string body;                            // Unless HttpRequest::consume_body has received it.
+  uint64_t body_bytes = 0;
+  bool has_loopback_peer = false;
+
+  bool IsSuccess() const { return status_code / 100 == 2; }
+  std::string GetHeader(const std::string& name) const {
+    const auto entry = headers.find(name);
+    return entry == headers.end() ? "" : entry->second;
+  }
+};
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string url;
+  std::vector<std::string> headers;
+  std::string_view body;
+  bool is_s3 = false;  // Is signed if there are keys, and follows no redirect.
+  // Nothing shows yet that the server exists, so a failure to connect is hardly repeated.
+  bool is_first_contact = false;
+  // Receives the body of a successful response, from offset 0 in each attempt. Returning false
+  // completes the request.
+  std::function<bool(const HttpResponse&, uint64_t offset, std::string_view bytes)> consume_body;
+  // Selects responses that are repeated although their status code is not that of a temporary
+  // error.
+  std::function<bool(const HttpResponse&)> is_temporary_error;
+};
+
+// Repeats `request` after temporary errors. The messages of errors contain no URL.
+absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
+                                             const StorageAccess& access);
+
+// Replaces the system's trusted certificates, which a worker's file view may lack. Call it first.
+void SetDefaultCertificatePath(const std::string& path);
+
+}  // namespace flockfork

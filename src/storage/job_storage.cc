@@ -1,0 +1,75 @@
+#include "storage/job_storage.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "output/output_path.h"
+#include "storage/shared_input.h"
+#include "storage/url.h"
+#include "storage/url_input.h"
+
+namespace flockfork {
+
+bool IsStreamInput(const std::string& path) {
+  struct stat status {};
+  return path == "-" || IsDescriptorLink(ResolveOutputPath(path).value_or(path)) ||
+         (stat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode));
+}
+
+absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const std::string& name) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name));
+  return input->location;
+}
+
+absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url));
+  return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });
+}
+
+absl::Status JobStorage::CheckInputs() {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [name, input] : inputs_) {
+    if (input.fd.IsValid())
+      FF_RETURN_IF_ERROR(CheckFileVersion(input.file_version, input.fd.Get()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name) {
+  const absl::MutexLock lock(&mutex_);
+  if (!inputs_.contains(name)) {
+    FF_ASSIGN_OR_RETURN(inputs_[name], IsUrl(name) ? OpenUrl(name) : OpenFile(name));
+  }
+  return &inputs_.at(name);
+}
+
+absl::StatusOr<JobStorage::Input> JobStorage::OpenUrl(const std::string& url) const {
+  Input input;
+  FF_ASSIGN_OR_RETURN(input.url_description, DescribeUrl(url, GetAccess()));
+  const UrlDescription& description = input.url_description;
+  if (description.supports_ranges && !description.has_loopback_peer &&
+      data_path_ != DataPath::kSubmitter) {
+    input.location = description.location;
+  }
+  return input;
+}
+
+absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) {
+  Input input;
+  if (IsStreamInput(path)) return input;
+  input.fd.Reset(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!input.fd.IsValid()) return MakeErrnoError("cannot open input %s", path);
+  FF_ASSIGN_OR_RETURN(input.file_version, DescribeSharedFile(path, input.fd.Get()));
+  // A file of procfs or of some FUSE file systems has bytes beyond its size of 0.
+  if (char byte = 0; input.file_version.size_bytes() == 0 && read(input.fd.Get(), &byte, 1) != 0) {
+    return Input();
+  }
+  proto::Location& location = input.location.emplace(input.file_version);
+  if (data_path_ == DataPath::kSubmitter) location.clear_shared_file();
+  if (data_path_ != DataPath::kDirect) {
+    FF_ASSIGN_OR_RETURN(*location.mutable_job_file(), lease_.PublishFile(input.fd.Get()));
+  }
+  return input;
+}
+
+}  // namespace flockfork

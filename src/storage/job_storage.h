@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/synchronization/mutex.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "job_files/job_file_lease.h"
+#include "storage/credential_source.h"
+#include "storage/data_path.h"
+#include "storage/input_stream.h"
+#include "storage/storage_access.h"
+#include "storage/url_input.h"
+
+namespace flockfork {
+
+// Returns whether the lane `path` is "-", a descriptor link, a FIFO or a device.
+bool IsStreamInput(const std::string& path);
+
+// A controller's access to the inputs and outputs of its job. Thread-safe.
+class JobStorage {
+ public:
+  JobStorage(DataPath data_path, std::shared_ptr<CredentialSource> credentials,
+             JobFileClient job_files, Duration job_file_lifetime = kDefaultJobFileLifetime)
+      : data_path_(data_path),
+        credentials_(std::move(credentials)),
+        lease_(std::move(job_files), job_file_lifetime) {}
+
+  DataPath GetDataPath() const { return data_path_; }
+  JobFileLease& GetLease() { return lease_; }
+  // These two can be renewed, so call them for each task and operation.
+  proto::StorageCredentials GetCredentials() const { return credentials_->GetCredentials(); }
+  StorageAccess GetAccess() const { return {GetCredentials(), lease_.GetClient()}; }
+
+  // Returns the location of the lane `name`, whose version the first call fixes. Returns nothing if
+  // only this process can read the lane, and only in order: a stream, or a URL for OpenUrlStream.
+  absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name);
+
+  // Each stream starts at the first byte. It must not outlive this object.
+  absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(const std::string& url);
+
+  // Fails if a file of ResolveInput has changed. Call it after the last read, before the commit.
+  absl::Status CheckInputs();
+
+  // Otherwise this process writes all parts itself.
+  bool AllowsHostWrites(const proto::Destination& destination) const {
+    return data_path_ != DataPath::kSubmitter && !destination.s3_upload().has_loopback_peer();
+  }
+
+ private:
+  struct Input {
+    std::optional<proto::Location> location;
+    UrlDescription url_description;
+    // Of a regular file.
+    UniqueFd fd;
+    proto::Location file_version;
+  };
+
+  absl::StatusOr<const Input*> FindInput(const std::string& name);
+  absl::StatusOr<Input> OpenUrl(const std::string& url) const;
+  absl::StatusOr<Input> OpenFile(const std::string& path);
+
+  const DataPath data_path_;
+  const std::shared_ptr<CredentialSource> credentials_;
+  absl::Mutex mutex_;
+  std::map<std::string, Input> inputs_ ABSL_GUARDED_BY(mutex_);
+  JobFileLease lease_;  // Uses the descriptors of inputs_.
+};
+
+}  // namespace flockfork

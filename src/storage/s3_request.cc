@@ -1,0 +1,128 @@
+#include "storage/s3_request.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <openssl/sha.h>
+#include <tinyxml2.h>
+
+#include <array>
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMinRedactedBytes = 8;  // A shorter secret would match words of a message.
+
+// The encoding of Signature Version 4. libcurl signs the path and the query as they are given.
+std::string EncodeUrlPart(std::string_view text, bool keeps_slashes = false) {
+  std::string encoded_text;
+  for (const char character : text) {
+    if (absl::ascii_isalnum(character) || absl::StrContains("-._~", character) ||
+        (keeps_slashes && character == '/')) {
+      encoded_text += character;
+    } else {
+      absl::StrAppendFormat(&encoded_text, "%%%02X", static_cast<unsigned char>(character));
+    }
+  }
+  return encoded_text;
+}
+
+std::string GetBucketUrl(const std::string& bucket, const proto::StorageCredentials& credentials) {
+  if (!credentials.endpoint_url().empty()) {
+    return absl::StrCat(absl::StripSuffix(credentials.endpoint_url(), "/"), "/", bucket);
+  }
+  const std::string domain = absl::StrCat("s3.", credentials.region(), ".amazonaws.com",
+                                          credentials.region().starts_with("cn-") ? ".cn" : "");
+  // AWS's wildcard certificate covers no name with a further dot.
+  return absl::StrContains(bucket, '.') ? absl::StrCat("https://", domain, "/", bucket)
+                                        : absl::StrCat("https://", bucket, ".", domain);
+}
+
+std::string HashBody(std::string_view body) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(body.data()), body.size(), digest.data());
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
+
+bool IsTemporaryS3Error(const HttpResponse& response) {
+  const std::string code = FindS3ErrorCode(response);
+  return code == "InternalError" || code == "SlowDown" || code == "RequestTimeout" ||
+         code == "ServiceUnavailable";
+}
+
+std::string SuggestRemedy(const HttpResponse& response, const std::string& code,
+                          const proto::StorageCredentials& credentials) {
+  if (const std::string region = response.GetHeader("x-amz-bucket-region");
+      !region.empty() && region != credentials.region()) {
+    return "; set AWS_REGION=" + region;
+  }
+  if (code == "ExpiredToken" || code == "TokenRefreshRequired") {
+    return "; the credentials have expired, so renew them and run the job again";
+  }
+  if (response.status_code != 401 && response.status_code != 403 &&
+      !absl::StrContains(code, "Token")) {
+    return "";
+  }
+  return absl::StrCat(credentials.access_key_id().empty()
+                          ? "; the job has no credentials"
+                          : "; the credentials are wrong, have expired or lack this permission",
+                      ", so set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE");
+}
+
+}  // namespace
+
+absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::string& url,
+                                          const proto::StorageCredentials& credentials,
+                                          const S3Query& query, std::string_view body) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(url.substr(url.find("//") + 2), absl::MaxSplits('/', 1));
+  const auto& [bucket, key] = parts;
+  if (bucket.empty() || EncodeUrlPart(bucket) != bucket || key.empty() || key.ends_with('/')) {
+    return absl::InvalidArgumentError("the URL must have the form s3://BUCKET/KEY");
+  }
+  HttpRequest request{.method = method,
+                      .url = absl::StrCat(GetBucketUrl(bucket, credentials), "/",
+                                          EncodeUrlPart(key, /*keeps_slashes=*/true)),
+                      .headers = {"x-amz-content-sha256: " + HashBody(body)},
+                      .body = body,
+                      .is_s3 = true,
+                      .is_temporary_error = IsTemporaryS3Error};
+  const char* separator = "?";
+  for (const auto& [name, value] : query) {
+    absl::StrAppend(&request.url, std::exchange(separator, "&"), name, "=", EncodeUrlPart(value));
+  }
+  return request;
+}
+
+std::string FindS3ErrorCode(const HttpResponse& response) {
+  return FindXmlText(response.body, "Code");
+}
+
+absl::Status CheckS3Response(const HttpResponse& response,
+                             const proto::StorageCredentials& credentials) {
+  const std::string code = FindS3ErrorCode(response);
+  if (response.IsSuccess() && code.empty()) return absl::OkStatus();
+  std::string cause = absl::StrCat("status ", response.status_code);
+  if (!code.empty()) {
+    absl::StrAppend(&cause, ", ", code, ": ",
+                    absl::StripSuffix(FindXmlText(response.body, "Message"), "."));
+  }
+  for (const std::string& secret : {credentials.access_key_id(), credentials.secret_access_key(),
+                                    credentials.session_token()}) {
+    if (secret.size() >= kMinRedactedBytes) absl::StrReplaceAll({{secret, "..."}}, &cause);
+  }
+  return absl::FailedPreconditionError(cause + SuggestRemedy(response, code, credentials));
+}
+
+std::string FindXmlText(const std::string& xml, const char* name) {
+  tinyxml2::XMLDocument document;
+  document.Parse(xml.data(), xml.size());
+  const tinyxml2::XMLElement* const element =
+      tinyxml2::XMLConstHandle(document).FirstChildElement().FirstChildElement(name).ToElement();
+  return element == nullptr || element->GetText() == nullptr ? "" : element->GetText();
+}
+
+}  // namespace flockfork

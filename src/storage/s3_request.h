@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/http_client.h"
+
+namespace flockfork {
+
+using S3Query = std::map<std::string, std::string>;
+
+// `url` is s3://BUCKET/KEY. The result refers to `body`.
+absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::string& url,
+                                          const proto::StorageCredentials& credentials,
+                                          const S3Query& query = {}, std::string_view body = {});
+
+// Returns a code such as "NoSuchKey", or nothing. A response with status 200 can have one too.
+std::string FindS3ErrorCode(const HttpResponse& response);
+
+// Returns the error in `response` with its remedy, or OK.
+absl::Status CheckS3Response(const HttpResponse& response,
+                             const proto::StorageCredentials& credentials);
+
+// Returns the text of the element `name` directly below the root of `xml`, or nothing.
+std::string FindXmlText(const std::string& xml, const char* name);
+
+}  // namespace flockfork

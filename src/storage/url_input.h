@@ -1,0 +1,31 @@
+// S3 objects and HTTP resources as inputs.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "storage/input_stream.h"
+#include "storage/storage_access.h"
+
+namespace flockfork {
+
+struct UrlDescription {
+  proto::Location location;
+  // Otherwise `location` has no size and no version, and only OpenUrlStream can read it.
+  bool supports_ranges = false;
+  bool has_loopback_peer = false;
+};
+
+absl::StatusOr<UrlDescription> DescribeUrl(const std::string& url, const StorageAccess& access);
+
+absl::Status ReadUrlRange(const proto::Location& location, uint64_t offset,
+                          std::span<char> destination, const StorageAccess& access);
+
+// `get_access` is called from another thread, for each request.
+absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(
+    const UrlDescription& description, const std::function<StorageAccess()>& get_access);
+
+}  // namespace flockfork
