@@ -29,7 +29,7 @@ absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::Start(const HostContex
         .ServeRequest();
   };
   FF_ASSIGN_OR_RETURN(parts->socket_server, UnixServer::Start(options.socket_path, serve));
-  parts->janitor = std::make_unique<Janitor>(context, options.retention);
+  parts->janitor = std::make_unique<Janitor>(context, options.retention, options.duties);
   return std::unique_ptr<AdminServer>(new AdminServer(std::move(parts)));
 }
 

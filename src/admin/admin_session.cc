@@ -143,6 +143,8 @@ absl::Status AdminSession::RunOperation() {
       return SendProgress();
     case Request::READ_TIMELINES:
       return SendTimelines();
+    case Request::CALL_JOBS:
+      return options_.serve_job_call(connection_fd_, peer_, container_id_);
     default:
       return absl::UnimplementedError(absl::StrCat("unknown operation ", request_.operation()));
   }

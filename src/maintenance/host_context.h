@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/peer_identity.h"
@@ -43,12 +45,24 @@ struct RetentionRule {
   size_t max_fork_count = 1000;
 };
 
+// Work of later directories, which the janitor repeats every few seconds.
+struct JanitorDuties {
+  using Duty = std::function<absl::Status(const std::stop_token&)>;
+
+  std::map<std::string, Duty> pool_duties;  // By name. On the elected host, each on its own thread.
+  std::vector<std::function<void()>> host_duties;  // On every host, on one thread.
+};
+
 struct AdminOptions {
   std::string socket_path;
   std::string metrics_address = "127.0.0.1";
   uint16_t metrics_port = 0;  // 0 disables the HTTP endpoint.
   MetricSource paging_metrics;
   RetentionRule retention;
+  JanitorDuties duties;
+  std::function<absl::Status(int connection_fd, const PeerIdentity& peer,
+                             const std::string& container_id)>
+      serve_job_call;
   // Returns the result of ReadContainerId for the peer of a connection.
   std::function<absl::StatusOr<std::string>(int connection_fd, const PeerIdentity& peer)>
       read_container_id = [](int, const PeerIdentity&) { return std::string(); };

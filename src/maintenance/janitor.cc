@@ -57,9 +57,11 @@ void RepeatDuty(const char* name, const std::stop_token& stop_token,
 
 }  // namespace
 
-Janitor::Janitor(const HostContext& context, const RetentionRule& retention_rule)
+Janitor::Janitor(const HostContext& context, const RetentionRule& retention_rule,
+                 JanitorDuties duties)
     : context_(context),
       retention_rule_(retention_rule),
+      duties_(std::move(duties)),
       host_thread_(std::bind_front(&Janitor::RunHostDuties, this)) {}
 
 void Janitor::RunHostDuties(const std::stop_token& stop_token) {
@@ -91,6 +93,7 @@ void Janitor::RunHostDuties(const std::stop_token& stop_token) {
         GenerateRandom<uint32_t>() % std::max<int64_t>(host_count, 1) < kCandidatesPerElection) {
       UpdateRole();
     }
+    for (const auto& run_duty : duties_.host_duties) run_duty();
     if (++cycle_count % kCyclesPerHousekeeping == 0) {
       context_.channels.CloseIdleChannels();
       malloc_trim(0);  // free() returns only the top of each heap to the kernel.
@@ -144,6 +147,11 @@ void Janitor::UpdateRole() {
   if (!*is_elected || !pool_duty_threads_.empty()) return;
 
   spdlog::info("this host is now the pool's janitor");
+  for (const auto& duty : duties_.pool_duties) {
+    pool_duty_threads_.emplace_back([&duty](const std::stop_token& stop_token) {
+      RepeatDuty(duty.first.c_str(), stop_token, [&] { return duty.second(stop_token); });
+    });
+  }
   pool_duty_threads_.emplace_back([this](const std::stop_token& stop_token) {
     ForkReaper reaper(context_);
     RepeatDuty("fork reaper", stop_token, [&] { return reaper.RunPass(Clock::now()); });

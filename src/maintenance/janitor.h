@@ -14,7 +14,8 @@ namespace flockfork {
 // once only waste work.
 class Janitor {
  public:
-  Janitor(const HostContext& context, const RetentionRule& retention_rule);
+  Janitor(const HostContext& context, const RetentionRule& retention_rule,
+          JanitorDuties duties = {});
 
  private:
   void RunHostDuties(const std::stop_token& stop_token);
@@ -25,6 +26,7 @@ class Janitor {
 
   const HostContext context_;
   const RetentionRule retention_rule_;
+  const JanitorDuties duties_;
   std::string reachable_host_name_;  // The last that has answered.
   TimePoint next_candidacy_time_;
   std::atomic<bool> has_repair_failed_ = false;
