@@ -1,7 +1,9 @@
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <exception>
 #include <iostream>
+#include <span>
 
 #include "base/deadlock_detection.h"
 #include "base/standard_descriptors.h"
@@ -24,6 +26,23 @@ void ParseIntegersAsDecimal(CLI::App& command) {
     ParseIntegersAsDecimal(*subcommand);
 }
 
+// Returns the arguments in the order that CLI11 expects, and removes the secrets of the URLs of
+// `map` from /proc/PID/cmdline, which every user can read.
+std::vector<std::string> TakeArguments(std::span<char*> arguments) {
+  std::vector<std::string> reversed_arguments(arguments.rbegin(), arguments.rend());
+  if (arguments.empty() || reversed_arguments.back() != "map") return reversed_arguments;
+  for (char* const argument : arguments) {
+    const std::string text = absl::AsciiStrToLower(argument);
+    if (text == "--") break;
+    const size_t start = std::min(text.find("http://"), text.find("https://"));
+    const size_t secret_start =
+        text.find('@', start) != std::string::npos ? start : text.find('?', start);
+    if (secret_start != std::string::npos)
+      std::fill(argument + secret_start, argument + text.size(), '*');
+  }
+  return reversed_arguments;
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Forks a running process onto many hosts.", "flockfork");
   app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
@@ -39,7 +58,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   ParseIntegersAsDecimal(app);
 
   try {
-    app.parse(argument_count, arguments);
+    app.parse(TakeArguments({arguments + 1, arguments + argument_count}));
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   }

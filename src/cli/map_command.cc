@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <memory>
 
 #include "base/descriptor_limit.h"
@@ -9,6 +10,8 @@
 #include "cli/guest_launcher.h"
 #include "cli/map_program.h"
 #include "cli/pool_locator.h"
+#include "map/job/direct_access.h"
+#include "map/job/job_paths.h"
 #include "map/job/map_job.h"
 #include "map/parent/suspended_program.h"
 #include "map/resident/remote_parent.h"
@@ -27,6 +30,9 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
                                                         const HostLocation& host) {
   if (arguments.parent_name.has_value()) {
     return std::make_shared<RemoteParent>(host.admin_socket_path, *arguments.parent_name);
+  }
+  if (!arguments.options.credentials->GetCredentials().access_key_id().empty()) {
+    RemoveCredentialVariables();
   }
   const MapProgram& program = arguments.program;
   FF_ASSIGN_OR_RETURN(
@@ -55,11 +61,27 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CheckCloneHosts(clone_hosts, arguments.parent_name ? nullptr : &host,
                                      arguments.options.fork_options.clone_count));
+  UseHostNetworkForUrls(host);
+  FF_ASSIGN_OR_RETURN(arguments.options.credentials, LoadJobCredentials(arguments.options));
+  FF_RETURN_IF_ERROR(CheckDirectAccess(arguments.options, client, host.guest_socket_path));
   return RunMapJob(arguments.options, std::move(client), [&] {
     auto parent = CreateParent(arguments, host);
     RaiseDescriptorLimit();  // Every lane stays open. The program keeps the caller's limit.
     return parent;
   });
+}
+
+void AddDataPathOption(CLI::App& command, DataPath& data_path) {
+  const std::map<std::string, DataPath> values = {{"auto", DataPath::kAuto},
+                                                  {"direct", DataPath::kDirect},
+                                                  {"submitter", DataPath::kSubmitter}};
+  command
+      .add_option_function<std::string>(
+          "--data-path",
+          [&data_path, values](const std::string& name) { data_path = values.at(name); },
+          "Whether the clones' hosts or the submitting host read the input and write the output")
+      ->default_str("auto")
+      ->check(CLI::IsMember(values));
 }
 
 void AddForkOptions(CLI::App& command, ff_fork_options& options) {
@@ -106,14 +128,15 @@ void AddMapCommand(CLI::App& app) {
       "arguments, {} stands for the input, or {1} and {2} for mate files");
   command
       .add_option("--input", options.input_values,
-                  "FASTQ or FASTA lanes, plain or compressed, or - for standard input; give it "
-                  "twice for mates")
+                  "FASTQ or FASTA lanes, plain or compressed: paths, s3:// or HTTP URLs, or - for "
+                  "standard input; give it twice for mates")
       ->type_name("FILE[,FILE...]")
       ->required()
       ->allow_extra_args(false);
   command
       .add_option("--output", options.output_path,
-                  "Merged output, or - for standard output; NAME.bam is BAM, and NAME.gz is BGZF")
+                  "Merged output: a path, an s3:// URL, or - for standard output; NAME.bam is BAM, "
+                  "and NAME.gz is BGZF")
       ->type_name("FILE")
       ->required();
   command
@@ -132,6 +155,7 @@ void AddMapCommand(CLI::App& app) {
           "--file-prefix", options.file_prefix,
           "Write each merged file, such as STAR's SJ.out.tab, to PREFIX followed by its base name")
       ->type_name("PREFIX");
+  AddDataPathOption(command, options.data_path);
   AddForkOptions(command, options.fork_options);
   AddResourceOptions(command, options.fork_attributes);
   command

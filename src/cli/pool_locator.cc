@@ -1,9 +1,14 @@
 #include "cli/pool_locator.h"
 
+#include <sys/socket.h>
+
+#include <future>
+
 #include "config/daemon_config.h"
 #include "local/host_directories.h"
 #include "local/running_pool.h"
 #include "protocol/guest_protocol.h"
+#include "storage/http_client.h"
 
 namespace flockfork {
 namespace {
@@ -17,6 +22,17 @@ HostLocation LocateMachineDaemon() {
   const std::filesystem::path guest_socket_path =
       variable != nullptr && *variable != '\0' ? variable : guest_protocol::kDefaultSocketPath;
   return {"", guest_socket_path, guest_socket_path.parent_path() / kAdminSocketName};
+}
+
+// Moves the calling thread.
+absl::Status EnterHostNetwork(const HostLocation& host) {
+  if (host.host_name.empty() || geteuid() != 0) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const PoolLayout layout, PoolLayout::Load(GetPoolDirectory()));
+  FF_ASSIGN_OR_RETURN(const Node node, layout.FindNode(host.host_name));
+  const absl::StatusOr<NetworkNamespace> node_namespace = RunningPool(layout).OpenNamespace(node);
+  absl::Status status = node_namespace.ok() ? node_namespace->Enter() : node_namespace.status();
+  // Root of a user namespace or without CAP_SYS_ADMIN is as unprivileged as any other user.
+  return absl::IsPermissionDenied(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace
@@ -61,13 +77,17 @@ absl::Status EnterHostFiles(const HostLocation& host) {
 
 absl::Status EnterHost(const HostLocation& host) {
   FF_RETURN_IF_ERROR(EnterHostFiles(host));
-  if (host.host_name.empty() || geteuid() != 0) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const PoolLayout layout, PoolLayout::Load(GetPoolDirectory()));
-  FF_ASSIGN_OR_RETURN(const Node node, layout.FindNode(host.host_name));
-  const absl::StatusOr<NetworkNamespace> node_namespace = RunningPool(layout).OpenNamespace(node);
-  absl::Status status = node_namespace.ok() ? node_namespace->Enter() : node_namespace.status();
-  // Root of a user namespace or without CAP_SYS_ADMIN is as unprivileged as any other user.
-  return absl::IsPermissionDenied(status) ? absl::OkStatus() : status;
+  return EnterHostNetwork(host);
+}
+
+void UseHostNetworkForUrls(const HostLocation& host) {
+  if (host.host_name.empty()) return;
+  SetPoolNetwork("10.70.", [host] {
+    const auto create_socket = [&host] {
+      return EnterHostNetwork(host).ok() ? socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0) : -1;
+    };
+    return std::async(std::launch::async, create_socket).get();
+  });
 }
 
 }  // namespace flockfork

@@ -35,4 +35,7 @@ absl::Status EnterHostFiles(const HostLocation& host);
 // machine's daemon. An unprivileged caller keeps its own network namespace.
 absl::Status EnterHost(const HostLocation& host);
 
+// Lets the calling process reach a server inside a local pool through the link of `host`.
+void UseHostNetworkForUrls(const HostLocation& host);
+
 }  // namespace flockfork

@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentReads = 8;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kMountQueryTimeout = 3s;
 // Beyond the request's own timeout, which the daemon enforces.
 constexpr Duration kDaemonTimeout = 60s;
 
@@ -92,6 +93,15 @@ absl::StatusOr<proto::JobFileReply> JobFileClient::CallDaemon(proto::JobFileRequ
   if (!status.ok()) return absl::UnavailableError(AddContext(status, "flockforkd").message());
   FF_RETURN_IF_ERROR(GetReplyStatus(reply));
   return reply;
+}
+
+absl::Status JobFileClient::CheckMount(const std::string& host,
+                                       const proto::JobFileRequest::MountQuery& query) const {
+  proto::JobFileRequest request;
+  request.add_hosts(host);
+  request.set_timeout_ms(ToWholeMilliseconds(kMountQueryTimeout));
+  *request.mutable_mount_query() = query;
+  return CallDaemon(request).status();
 }
 
 absl::StatusOr<JobFile> JobFileClient::CreateFile() const {

@@ -68,6 +68,10 @@ class JobFileClient {
   // empty name is this host.
   void SetLifetime(const std::set<std::string>& hosts, Duration lifetime) const;
 
+  // Returns OK if `host`, which is not this one, has the mount, and NotFound if it lacks it.
+  absl::Status CheckMount(const std::string& host,
+                          const proto::JobFileRequest::MountQuery& query) const;
+
  private:
   struct ReadCall;
 

@@ -27,8 +27,10 @@ void ServeJobFileConnection(int socket_fd, uid_t uid, const JobFileHosts& hosts)
   proto::JobFileReply reply;
   absl::Status status;
   if (is_local) {
-    status = hosts.run_locally(request, reply, fd);
-  } else if (request.has_read()) {
+    status = request.has_mount_query()
+                 ? absl::InvalidArgumentError("a mount query needs another host")
+                 : hosts.run_locally(request, reply, fd);
+  } else if (request.has_read() || request.has_mount_query()) {
     status = hosts.run_remotely(remote_hosts[0], request, reply);
   }
   const std::string data = std::exchange(*reply.mutable_data(), {});

@@ -48,6 +48,12 @@ std::string GetJsonText(const nlohmann::json& object, const char* key) {
 
 }  // namespace
 
+void RemoveCredentialVariables() {
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}) {
+    unsetenv(name);
+  }
+}
+
 absl::StatusOr<std::shared_ptr<CredentialSource>> CredentialSource::Load(
     const std::vector<std::string>& names) {
   auto source = std::make_shared<CredentialSource>();

@@ -12,6 +12,10 @@
 
 namespace flockfork {
 
+// Keeps AWS's keys out of the environment of later children, and so out of their images. The
+// calling process must have one thread.
+void RemoveCredentialVariables();
+
 // The credentials of one job. Thread-safe.
 class CredentialSource {
  public:

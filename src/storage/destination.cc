@@ -18,12 +18,7 @@ std::unique_ptr<DestinationStorage> OpenStorage(const proto::Destination& destin
 
 // The errors of files already have their paths.
 absl::Status AddUrl(const absl::Status& status, const std::string& name) {
-  return IsUrl(name) ? AddContext(status, "cannot write output " + RedactUrl(name)) : status;
-}
-
-absl::Status CheckScheme(const std::string& name) {
-  if (!IsHttpUrl(name)) return absl::OkStatus();
-  return AddUrl(absl::InvalidArgumentError("use a path or an s3:// URL instead of HTTP"), name);
+  return IsS3Url(name) ? AddContext(status, "cannot write output " + name) : status;
 }
 
 // `bytes` are the first part.
@@ -70,7 +65,6 @@ bool IsStreamOutput(const std::string& name) {
 absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
                                                     const DestinationOptions& options,
                                                     const StorageAccess& access) {
-  FF_RETURN_IF_ERROR(CheckScheme(name));
   FF_RETURN_IF_ERROR(OutputFormatCheck::Create(name, /*allows_gzip=*/true).status());
   proto::Destination destination;
   destination.set_name(name);
@@ -79,6 +73,13 @@ absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
   FF_RETURN_IF_ERROR(AddUrl(
       IsS3Url(name) ? BeginS3Output(destination, access) : BeginSharedOutput(destination), name));
   if (!options.outlives_process) ScheduleAbort(destination, access);
+  return destination;
+}
+
+absl::StatusOr<proto::Destination> ProbeDestination(const std::string& name,
+                                                    const StorageAccess& access) {
+  FF_ASSIGN_OR_RETURN(proto::Destination destination, BeginDestination(name, {}, access));
+  FF_RETURN_IF_ERROR(AbortDestination(destination, access));
   return destination;
 }
 
@@ -124,7 +125,6 @@ absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination&
 
 absl::Status WriteWholeOutput(const std::string& name, std::string_view content,
                               const StorageAccess& access) {
-  FF_RETURN_IF_ERROR(CheckScheme(name));
   if (IsS3Url(name)) return AddUrl(PutS3Object(name, content, access), name);
   FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(name));
   return file.CommitContent(content);

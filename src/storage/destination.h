@@ -33,6 +33,10 @@ absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
                                                     const DestinationOptions& options,
                                                     const StorageAccess& access);
 
+// Begins a destination and aborts it.
+absl::StatusOr<proto::Destination> ProbeDestination(const std::string& name,
+                                                    const StorageAccess& access);
+
 // Returns once the part is durable. Parts can be written in any order, and repeatedly.
 absl::StatusOr<proto::PartReceipt> WritePart(const proto::Destination& destination,
                                              uint32_t part_index, uint64_t offset,

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/synchronization/mutex.h>
+#include <netdb.h>
 
 #include <array>
 
@@ -26,16 +27,17 @@ constexpr size_t kMaxBufferedBodyBytes = size_t{16} << 20;
 constexpr CurlLong kTransferBufferBytes = 512 << 10;
 constexpr CurlLong kMaxRedirectCount = 10;
 
-// Each handle keeps its connection open.
-struct HandlePool {
+struct ClientState {
   absl::Mutex mutex;
-  std::vector<CURL*> idle_handles ABSL_GUARDED_BY(mutex);
+  std::vector<CURL*> idle_handles ABSL_GUARDED_BY(mutex);  // Each keeps its connection open.
   std::string certificate_path;
+  std::string pool_address_prefix;
+  std::function<int()> create_pool_socket;
 };
 
-HandlePool& GetHandlePool() {
-  static auto* const pool = new HandlePool;
-  return *pool;
+ClientState& GetClientState() {
+  static auto* const state = new ClientState;
+  return *state;
 }
 
 bool IsTemporaryStatus(int status_code) {
@@ -54,26 +56,37 @@ bool IsInterruption(CURLcode code) {
          code == CURLE_RECV_ERROR || code == CURLE_HTTP2 || code == CURLE_HTTP2_STREAM;
 }
 
+curl_socket_t CreateSocket(void* /*context*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
+  const ClientState& state = GetClientState();
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(&address->addr, address->addrlen, text.data(), text.size(), nullptr, 0,
+              NI_NUMERICHOST);
+  const bool is_in_pool = state.create_pool_socket != nullptr &&
+                          absl::StartsWith(text.data(), state.pool_address_prefix);
+  return is_in_pool ? state.create_pool_socket()
+                    : socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+}
+
 // One attempt of a request.
 class Transfer {
  public:
   Transfer(const CurlLibrary& curl, const HttpRequest& request, const StorageAccess& access,
            Duration stall_timeout)
       : curl_(curl), request_(request), access_(access), stall_timeout_(stall_timeout) {
-    HandlePool& pool = GetHandlePool();
-    const absl::MutexLock lock(&pool.mutex);
-    if (pool.idle_handles.empty()) pool.idle_handles.push_back(curl_.create_handle());
-    handle_ = pool.idle_handles.back();
-    pool.idle_handles.pop_back();
+    ClientState& state = GetClientState();
+    const absl::MutexLock lock(&state.mutex);
+    if (state.idle_handles.empty()) state.idle_handles.push_back(curl_.create_handle());
+    handle_ = state.idle_handles.back();
+    state.idle_handles.pop_back();
   }
   Transfer(const Transfer&) = delete;
   ~Transfer() {
     if (handle_ == nullptr) return;
     curl_.reset_handle(handle_);
     curl_.free_list(header_list_);
-    HandlePool& pool = GetHandlePool();
-    const absl::MutexLock lock(&pool.mutex);
-    pool.idle_handles.push_back(handle_);
+    ClientState& state = GetClientState();
+    const absl::MutexLock lock(&state.mutex);
+    state.idle_handles.push_back(handle_);
   }
 
   CURLcode RunTransfer() {
@@ -85,7 +98,8 @@ class Transfer {
     const char* address = nullptr;
     curl_.get_info(handle_, CURLINFO_PRIMARY_IP, &address);
     const std::string_view peer = address == nullptr ? "" : address;
-    response_.has_loopback_peer = peer.starts_with("127.") || peer == "::1";
+    response_.has_private_server = peer.starts_with("127.") || peer == "::1" ||
+                                   !peer.starts_with(GetClientState().pool_address_prefix);
     return is_complete_ ? CURLE_OK : code;
   }
 
@@ -153,7 +167,7 @@ class Transfer {
               (is_https ? credentials.https_proxy() : credentials.http_proxy()).c_str());
     SetOption(CURLOPT_NOPROXY, credentials.no_proxy().c_str());
     const std::string& certificates = credentials.ca_certificates();
-    const std::string& certificate_path = GetHandlePool().certificate_path;
+    const std::string& certificate_path = GetClientState().certificate_path;
     if (certificates.empty() && certificate_path.empty()) return;
     SetOption(CURLOPT_CAPATH, nullptr);
     SetOption(CURLOPT_CAINFO, certificates.empty() ? certificate_path.c_str() : nullptr);
@@ -163,6 +177,7 @@ class Transfer {
 
   void SetCallbacks() {
     SetOption(CURLOPT_ERRORBUFFER, error_text_.data());
+    SetOption(CURLOPT_OPENSOCKETFUNCTION, &CreateSocket);
     SetOption(CURLOPT_HEADERFUNCTION, &ReceiveHeader);
     SetOption(CURLOPT_WRITEFUNCTION, &ReceiveBody);
     SetOption(CURLOPT_XFERINFOFUNCTION, &CheckProgress);
@@ -262,6 +277,13 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
   }
 }
 
-void SetDefaultCertificatePath(const std::string& path) { GetHandlePool().certificate_path = path; }
+void SetDefaultCertificatePath(const std::string& path) {
+  GetClientState().certificate_path = path;
+}
+
+void SetPoolNetwork(const std::string& address_prefix, std::function<int()> create_socket) {
+  GetClientState().pool_address_prefix = address_prefix;
+  GetClientState().create_pool_socket = std::move(create_socket);
+}
 
 }  // namespace flockfork

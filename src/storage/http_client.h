@@ -15,7 +15,7 @@ struct HttpResponse {
   std::map<std::string, std::string> headers;  // By lowercase name.
   std::string body;                            // Unless HttpRequest::consume_body has received it.
   uint64_t body_bytes = 0;
-  bool has_loopback_peer = false;
+  bool has_private_server = false;  // No other host reaches it.
 
   bool IsSuccess() const { return status_code / 100 == 2; }
   std::string GetHeader(const std::string& name) const {
@@ -46,5 +46,9 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
 
 // Replaces the system's trusted certificates, which a worker's file view may lack. Call it first.
 void SetDefaultCertificatePath(const std::string& path);
+
+// For a command outside a local pool, whose hosts reach exactly the addresses that start with
+// `address_prefix`. `create_socket` returns a TCP socket for those, or -1. Call it first.
+void SetPoolNetwork(const std::string& address_prefix, std::function<int()> create_socket);
 
 }  // namespace flockfork

@@ -47,7 +47,7 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenUrl(const std::string& url) co
   Input input;
   FF_ASSIGN_OR_RETURN(input.url_description, DescribeUrl(url, GetAccess()));
   const UrlDescription& description = input.url_description;
-  if (description.supports_ranges && !description.has_loopback_peer &&
+  if (description.supports_ranges && !description.has_private_server &&
       data_path_ != DataPath::kSubmitter) {
     input.location = description.location;
   }

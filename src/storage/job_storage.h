@@ -46,7 +46,7 @@ class JobStorage {
 
   // Otherwise this process writes all parts itself.
   bool AllowsHostWrites(const proto::Destination& destination) const {
-    return data_path_ != DataPath::kSubmitter && !destination.s3_upload().has_loopback_peer();
+    return data_path_ != DataPath::kSubmitter && !destination.s3_upload().has_private_server();
   }
 
  private:

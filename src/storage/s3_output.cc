@@ -193,7 +193,7 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
     return absl::FailedPreconditionError("the reply has no UploadId; check AWS_ENDPOINT_URL");
   }
   upload.set_has_random_etags(!response.GetHeader("x-amz-server-side-encryption").empty());
-  upload.set_has_loopback_peer(response.has_loopback_peer);
+  upload.set_has_private_server(response.has_private_server);
   destination.set_part_alignment_bytes(1);
   destination.set_min_part_bytes(kMinPartBytes);
   destination.set_max_part_bytes(kMaxPartBytes);

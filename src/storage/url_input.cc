@@ -60,7 +60,7 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
     return offset + bytes.size() <= 1;
   };
   FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
-  description.has_loopback_peer = response.has_loopback_peer;
+  description.has_private_server = response.has_private_server;
   if (response.status_code == kRangeNotSatisfiable ||
       (response.IsSuccess() && response.GetHeader("content-length") == "0")) {
     description.supports_ranges = true;  // It is empty.

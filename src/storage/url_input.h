@@ -16,7 +16,7 @@ struct UrlDescription {
   proto::Location location;
   // Otherwise `location` has no size and no version, and only OpenUrlStream can read it.
   bool supports_ranges = false;
-  bool has_loopback_peer = false;
+  bool has_private_server = false;
 };
 
 absl::StatusOr<UrlDescription> DescribeUrl(const std::string& url, const StorageAccess& access);

@@ -12,6 +12,7 @@
 #include "protocol/map/channel_protocol.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/worker_directory.h"
+#include "storage/http_client.h"
 #include "worker/worker.h"
 
 namespace flockfork {
@@ -47,8 +48,9 @@ absl::Status StartWorker(std::span<char*> arguments) {
                         arguments[1], channel_protocol::kVersion));
   }
   ResetInheritedState(directory_fd);
-  SetEncoderCommand(worker_directory::MakeCommand(
-      absl::StrCat("/proc/", getpid(), "/fd/", directory_fd), worker_directory::kEncoderName));
+  const std::string directory = absl::StrCat("/proc/", getpid(), "/fd/", directory_fd);
+  SetEncoderCommand(worker_directory::MakeCommand(directory, worker_directory::kEncoderName));
+  SetDefaultCertificatePath(absl::StrCat(directory, "/", worker_directory::kCertificatesName));
   FF_ASSIGN_OR_RETURN(const guest_protocol::ForkGrant grant, FetchCloneGrant(arguments[3]));
   guest::BecomeClone(grant);
   ff_cluster cluster = guest::MakeHandle(grant);

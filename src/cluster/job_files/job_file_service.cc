@@ -5,6 +5,7 @@
 #include "base/sleep.h"
 #include "cluster/host/fork_table.h"
 #include "cluster/job_files/host_resolver.h"
+#include "cluster/job_files/mount_query.h"
 #include "config/daemon_config.h"
 #include "job_files/job_file_connection.h"
 #include "job_files/job_file_store.h"
@@ -24,7 +25,8 @@ constexpr int kMaxOperationsPerUser = 512;
 class JobFileService::Server final : public proto::JobFiles::Service {
  public:
   Server(const ClusterContext& context, const ForkTable& table)
-      : channels_(context.channels),
+      : file_config_(context.config.files),
+        channels_(context.channels),
         resolver_(context.hosts, table),
         store_(context.config.data_directory / "job-files", Clock::now()),
         hosts_{context.this_host.name(), context.config.min_free_disk_bytes,
@@ -47,6 +49,7 @@ class JobFileService::Server final : public proto::JobFiles::Service {
  private:
   absl::Status RunLocally(const proto::JobFileRequest& request, proto::JobFileReply& reply,
                           UniqueFd& fd) {
+    if (request.has_mount_query()) return AnswerMountQuery(request.mount_query(), file_config_);
     const bool is_admitted = AddOperations(request.owner_uid(), 1) <= kMaxOperationsPerUser;
     absl::Status status = is_admitted || !request.has_read()
                               ? store_.RunOperation(request, Clock::now(), reply, fd)
@@ -72,6 +75,7 @@ class JobFileService::Server final : public proto::JobFiles::Service {
     return status;
   }
 
+  const DaemonConfig::Files file_config_;
   ChannelPool& channels_;
   HostResolver resolver_;
   JobFileStore store_;

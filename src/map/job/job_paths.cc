@@ -7,6 +7,8 @@
 #include "base/status.h"
 #include "genomics/lanes/lane_paths.h"
 #include "output/output_path.h"
+#include "storage/destination.h"
+#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -25,8 +27,9 @@ std::vector<std::string> ListReplacedPaths(const std::string& path) {
 absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths,
                                    const std::vector<std::string>& paths, const char* message) {
   for (const std::string& path : paths) {
-    if (std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
-      return absl::InvalidArgumentError(message + path);
+    if (IsUrl(path) ? std::ranges::count(written_paths, path) > 0
+                    : std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
+      return absl::InvalidArgumentError(message + RedactUrl(path));
     }
   }
   return absl::OkStatus();
@@ -49,17 +52,34 @@ std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
   return paths;
 }
 
+absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options) {
+  std::vector<std::string> names = ListLanePaths(options);
+  for (const std::string& name : {options.output_path, options.report_path}) {
+    if (IsHttpUrl(name)) {
+      return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
+                                        RedactUrl(name));
+    }
+    names.push_back(name);
+  }
+  return CredentialSource::Load(names);
+}
+
 absl::Status CheckJobPaths(const MapOptions& options) {
   const std::vector<std::string> inputs = ListLanePaths(options);
   for (const std::string& path : inputs) {
     // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
-    if (access(path.c_str(), F_OK) != 0) return MakeErrnoError("cannot open input %s", path);
+    if (!IsUrl(path) && access(path.c_str(), F_OK) != 0) {
+      return MakeErrnoError("cannot open input %s", path);
+    }
   }
   const std::vector<std::string> outputs = ListReplacedPaths(options.output_path);
   const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(outputs, inputs, "--output would overwrite the input "));
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, inputs, "--report would overwrite the input "));
-  return CheckPathsAreDistinct(reports, outputs, "--report would overwrite the output ");
+  FF_RETURN_IF_ERROR(
+      CheckPathsAreDistinct(reports, outputs, "--report would overwrite the output "));
+  if (!IsUrl(options.report_path)) return absl::OkStatus();
+  return ProbeDestination(options.report_path, {options.credentials->GetCredentials()}).status();
 }
 
 }  // namespace flockfork

@@ -8,6 +8,8 @@
 
 #include "client/admin_client.h"
 #include "map/parent/job_parent.h"
+#include "storage/credential_source.h"
+#include "storage/data_path.h"
 
 namespace flockfork {
 
@@ -25,6 +27,8 @@ struct MapOptions {
   ff_fork_options fork_options{.min_clone_count = 1, .max_attempts = 3, .timeout_ms = 5000};
   ff_fork_attributes fork_attributes{};
   std::string clone_hosts;
+  DataPath data_path = DataPath::kAuto;
+  std::shared_ptr<CredentialSource> credentials = std::make_shared<CredentialSource>();
 };
 
 // Is called while the process still has one thread.

@@ -31,6 +31,7 @@ std::string GetSubstitutePath(const std::string& path, size_t input_index) {
 
 absl::StatusOr<std::string> SelectInputPath(const std::string& input_value, size_t input_index) {
   std::string path = SplitLanePaths(input_value).front();
+  if (IsUrl(path)) return GetSubstitutePath(RedactUrl(path), input_index);
   struct stat status {};
   if (path != "-" && stat(path.c_str(), &status) != 0) {
     return MakeErrnoError("cannot open input %s", path);
@@ -94,7 +95,7 @@ absl::Status CheckPlaceholderUse(const std::vector<std::string>& arguments,
   if (is_used) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrFormat("the command does not use input %s; write %s where its path belongs",
-                      input_value, placeholders[0]));
+                      RedactUrl(SplitLanePaths(input_value).front()), placeholders[0]));
 }
 
 }  // namespace
