@@ -135,7 +135,8 @@ std::vector<std::string> FileClient::ReadFromHolders(proto::FileReply& reply) {
   return failed_names;
 }
 
-// A block comes from the cheapest source that works: this host's cache, a holder, or `host`.
+// A block comes from the cheapest source that works: this host's cache, a holder, another holder,
+// or `host`.
 absl::StatusOr<FileClient::Results> FileClient::AskHost(
     const proto::HostReference& host, const std::vector<proto::FileQuery>& queries,
     Duration timeout) {
@@ -146,10 +147,10 @@ absl::StatusOr<FileClient::Results> FileClient::AskHost(
   proto::FileRequest request;
   request.set_generation_id(options_.generation_id);
   *request.mutable_requester() = options_.this_host;
-  for (const Source source : {Source::kCache, Source::kHolder, Source::kHost}) {
+  for (const Source source : {Source::kCache, Source::kHolder, Source::kHolder, Source::kHost}) {
     if (indexes.empty()) break;
     request.clear_items();
-    request.set_accepts_holders(source != Source::kHost && request.failed_holder_names().empty());
+    request.set_accepts_holders(source != Source::kHost);
     for (const size_t index : indexes) {
       proto::FileRequest::Item& item = *request.add_items();
       *item.mutable_query() = queries[index];
@@ -162,6 +163,7 @@ absl::StatusOr<FileClient::Results> FileClient::AskHost(
     if (reply->results_size() != request.items_size()) {
       return absl::InternalError("the reply has the wrong number of results");
     }
+    request.clear_failed_holder_names();
     for (std::string& name : ReadFromHolders(*reply)) {
       request.add_failed_holder_names(std::move(name));
     }

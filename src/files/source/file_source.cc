@@ -30,6 +30,11 @@ bool IsChangedPythonCache(const std::string& path, const proto::FileAttributes& 
   return attributes.has_changed() && absl::StrContains(path + "/", "/__pycache__/");
 }
 
+bool NeedsData(const proto::FileRequest::Item& item, const proto::FileResult& result) {
+  return item.query().kind() == proto::FileQuery::BLOCK && item.needs_data() &&
+         result.has_answer() && result.answer().error_number() == 0;
+}
+
 }  // namespace
 
 FileSource::FileSource(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
@@ -125,41 +130,46 @@ absl::StatusOr<FileClient::Result> FileSource::ResolveQuery(const proto::FileQue
   return FileClient::Result{answer, std::move(*result.mutable_data())};
 }
 
-absl::StatusOr<proto::FileResult> FileSource::AnswerItem(const proto::FileRequest& request,
-                                                         const proto::FileRequest::Item& item) {
-  FF_ASSIGN_OR_RETURN(FileClient::Result resolved,
-                      ResolveQuery(item.query(), /*needs_data=*/false));
-  proto::FileResult result;
-  *result.mutable_answer() = *resolved.answer;
-  const proto::FileQuery& query = item.query();
-  if (query.kind() != proto::FileQuery::BLOCK || !item.needs_data() ||
-      resolved.answer->error_number() != 0) {
-    return result;
-  }
-  if (query.expected_version().size_bytes() >= kMinRelayedBytes) {
-    const absl::MutexLock lock(&mutex_);
-    auto holder =
-        holders_.AssignHolder(resolved.answer->digest(), request.requester(), Clock::now());
-    if (holder.has_value() && request.accepts_holders()) {
-      *result.mutable_holder() = *std::move(holder);
-      return result;
+// A requester stores its blocks only once it has all. With one lock for the whole request, it waits
+// only for earlier requests, so no two wait for each other.
+void FileSource::AssignHolders(const proto::FileRequest& request, proto::FileReply& reply) {
+  const absl::MutexLock lock(&mutex_);
+  const TimePoint now = Clock::now();
+  for (const std::string& name : request.failed_holder_names()) holders_.ExcludeHost(name, now);
+  for (int index = 0; proto::FileResult & result : *reply.mutable_results()) {
+    const proto::FileRequest::Item& item = request.items(index++);
+    if (!NeedsData(item, result) ||
+        item.query().expected_version().size_bytes() < kMinRelayedBytes) {
+      continue;
     }
+    auto holder = holders_.AssignHolder(result.answer().digest(), request.requester(), now);
+    if (holder.has_value() && request.accepts_holders())
+      *result.mutable_holder() = *std::move(holder);
   }
-  if (resolved.data.empty()) {
-    FF_ASSIGN_OR_RETURN(resolved, ResolveQuery(query, /*needs_data=*/true));
-  }
-  result.set_data(std::move(resolved.data));
+}
+
+proto::FileResult FileSource::CreateResult(const proto::FileQuery& query, bool needs_data) {
+  absl::StatusOr<FileClient::Result> resolved = ResolveQuery(query, needs_data);
+  if (!resolved.ok()) return ToFileResult(resolved.status());
+  proto::FileResult result;
+  *result.mutable_answer() = *resolved->answer;
+  if (needs_data || !resolved->data.empty()) result.set_data(std::move(resolved->data));
   return result;
 }
 
 proto::FileReply FileSource::AnswerQueries(const proto::FileRequest& request) {
-  for (const std::string& name : request.failed_holder_names()) {
-    const absl::MutexLock lock(&mutex_);
-    holders_.ExcludeHost(name, Clock::now());
-  }
   proto::FileReply reply;
   for (const proto::FileRequest::Item& item : request.items()) {
-    *reply.add_results() = ToFileResult(AnswerItem(request, item));
+    *reply.add_results() = CreateResult(item.query(), /*needs_data=*/false);
+  }
+  AssignHolders(request, reply);
+  for (int index = 0; proto::FileResult & result : *reply.mutable_results()) {
+    const proto::FileRequest::Item& item = request.items(index++);
+    if (!NeedsData(item, result) || result.has_holder()) {
+      result.clear_data();
+    } else if (!result.has_data()) {
+      result = CreateResult(item.query(), /*needs_data=*/true);
+    }
   }
   return reply;
 }

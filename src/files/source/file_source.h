@@ -21,8 +21,8 @@ class FileSource {
 
  private:
   absl::StatusOr<FileClient::Result> ResolveQuery(const proto::FileQuery& query, bool needs_data);
-  absl::StatusOr<proto::FileResult> AnswerItem(const proto::FileRequest& request,
-                                               const proto::FileRequest::Item& item);
+  proto::FileResult CreateResult(const proto::FileQuery& query, bool needs_data);
+  void AssignHolders(const proto::FileRequest& request, proto::FileReply& reply);
   void CompleteAnswer(const proto::FileQuery& query, proto::FileAnswer& answer);
   void CompleteAttributes(const proto::FileQuery& query, proto::FileAttributes& attributes);
   uint64_t GetViewInode(uint64_t device, uint64_t inode);
