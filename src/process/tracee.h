@@ -21,6 +21,9 @@ struct Syscall {
 // The value of orig_rax outside a system call, which keeps the kernel from restarting one.
 inline constexpr uint64_t kNoSyscall = UINT64_MAX;
 
+// ERESTART_RESTARTBLOCK: the result that a tracer sees for an interrupted timed wait.
+inline constexpr int64_t kRestartWithRestartSyscall = -516;
+
 // The stop signal that wait(2) reports at the entry and exit of a system call.
 inline constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
 

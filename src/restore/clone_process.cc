@@ -145,8 +145,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   FF_RETURN_IF_ERROR(RestoreThreadState(descriptor, restorer));
   FinishProcessState(descriptor, restorer);
   FF_RETURN_IF_ERROR(restorer.Run().status());
-  FF_RETURN_IF_ERROR(restorer.Uninstall());
-  FF_RETURN_IF_ERROR(RestoreRegisters(descriptor, restorer.GetThreads()));
+  FF_RETURN_IF_ERROR(RestoreRegisters(descriptor, restorer));
   RestorePendingContinueSignals(descriptor, restorer.GetThreads());
   return restorer.GetThreads();
 }

@@ -71,9 +71,13 @@ absl::StatusOr<Restorer> Restorer::Install(Tracee leader, uint64_t syscall_addre
   return restorer;
 }
 
-absl::Status Restorer::Uninstall() {
-  const ScopedSharedCore shared_core(threads_.front().GetTid());
-  return InjectSyscall(threads_.front(), GetSyscallAddress(),
+absl::Status Restorer::StopAtSyscallEntry(Tracee thread) {
+  return EnterSyscall(thread, GetSyscallAddress(), {SYS_getpid});
+}
+
+absl::Status Restorer::Uninstall(Tracee thread) {
+  const ScopedSharedCore shared_core(thread.GetTid());
+  return InjectSyscall(thread, GetSyscallAddress(),
                        {SYS_munmap, {region_.address, region_.size_bytes}});
 }
 
@@ -82,17 +86,25 @@ uint64_t Restorer::GetSyscallAddress() const {
   return region_.address + GetRestorerCode().size() - kSyscallInstructionBytes;
 }
 
-absl::Status Restorer::InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call) {
+absl::Status Restorer::RunToSyscallStop(Tracee thread) {
+  while (true) {
+    FF_RETURN_IF_ERROR(thread.ContinueToSyscall());
+    FF_ASSIGN_OR_RETURN(const int status, stop_waiter_.WaitForStop(thread));
+    if (WSTOPSIG(status) == kSyscallStopSignal) return absl::OkStatus();
+  }
+}
+
+absl::Status Restorer::EnterSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call) {
   user_regs_struct registers = initial_registers_;
   registers.rip = syscall_address;
   FF_RETURN_IF_ERROR(thread.PrepareSyscall(registers, call));
-  // The thread stops at the entry and at the exit of the call.
-  for (int stop_count = 0; stop_count < 2;) {
-    FF_RETURN_IF_ERROR(thread.ContinueToSyscall());
-    FF_ASSIGN_OR_RETURN(const int status, stop_waiter_.WaitForStop(thread));
-    if (WSTOPSIG(status) == kSyscallStopSignal) ++stop_count;
-  }
-  FF_ASSIGN_OR_RETURN(registers, thread.GetRegisters());
+  return RunToSyscallStop(thread);
+}
+
+absl::Status Restorer::InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call) {
+  FF_RETURN_IF_ERROR(EnterSyscall(thread, syscall_address, call));
+  FF_RETURN_IF_ERROR(RunToSyscallStop(thread));
+  FF_ASSIGN_OR_RETURN(const user_regs_struct registers, thread.GetRegisters());
   const auto result = static_cast<int64_t>(registers.rax);
   if (result >= 0) return absl::OkStatus();
   return absl::ErrnoToStatus(static_cast<int>(-result),

@@ -84,13 +84,18 @@ class Restorer {
   bool HasUserNamespace() const { return has_user_namespace_; }
   void SetHasUserNamespace() { has_user_namespace_ = true; }
 
-  // Unmaps the region. All threads stay stopped, and need new registers.
-  absl::Status Uninstall();
+  // Stops `thread` at the entry of a system call. Its next registers select that call.
+  absl::Status StopAtSyscallEntry(Tracee thread);
+
+  // Has `thread` unmap the region. All threads stay stopped, and need new registers.
+  absl::Status Uninstall(Tracee thread);
 
  private:
   explicit Restorer(Tracee leader) : threads_{leader}, stop_waiter_(leader) {}
 
   uint64_t GetSyscallAddress() const;
+  absl::Status RunToSyscallStop(Tracee thread);
+  absl::Status EnterSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call);
   absl::Status InjectSyscall(Tracee thread, uint64_t syscall_address, const Syscall& call);
   // Returns the address of the program's first instruction.
   absl::StatusOr<uint64_t> StartProgram(Tracee thread, const SyscallProgram& program);

@@ -48,6 +48,25 @@ void AddStateCalls(const proto::Thread& thread, const proto::Descriptor& descrip
   }
 }
 
+user_regs_struct GetRegisters(const proto::Thread& thread) {
+  user_regs_struct registers{};
+  std::memcpy(&registers, thread.registers().data(), sizeof registers);
+  return registers;
+}
+
+// A thread that repeated such a call from user mode would first wait for the page of its code. A
+// signal handler that ran meanwhile would not interrupt the call.
+absl::Status EnterTimedWaits(const proto::Descriptor& descriptor, Restorer& restorer) {
+  for (int index = 0; const Tracee& tracee : restorer.GetThreads()) {
+    const user_regs_struct registers = GetRegisters(descriptor.threads(index++));
+    if (registers.orig_rax != kNoSyscall &&
+        static_cast<int64_t>(registers.rax) == kRestartWithRestartSyscall) {
+      FF_RETURN_IF_ERROR(restorer.StopAtSyscallEntry(tracee));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 int GetSignalNumber(const std::string& signal_information) {
@@ -82,15 +101,18 @@ absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& r
   return restorer.RunInThreads(programs);
 }
 
-absl::Status RestoreRegisters(const proto::Descriptor& descriptor,
-                              const std::vector<Tracee>& threads) {
+absl::Status RestoreRegisters(const proto::Descriptor& descriptor, Restorer& restorer) {
+  const std::vector<Tracee>& threads = restorer.GetThreads();
+  FF_RETURN_IF_ERROR(EnterTimedWaits(descriptor, restorer));
+  const auto caller = std::find_if(
+      descriptor.threads().begin(), descriptor.threads().end(),
+      [&](const proto::Thread& thread) { return thread.tid() == descriptor.calling_tid(); });
+  FF_RETURN_IF_ERROR(restorer.Uninstall(threads.at(caller - descriptor.threads().begin())));
   FF_ASSIGN_OR_RETURN(const std::string initial_area, threads.front().GetXsaveArea());
   for (int index = 0; const Tracee& tracee : threads) {
     const proto::Thread& thread = descriptor.threads(index++);
     // If the registers show an interrupted system call, the kernel restarts it at the detach.
-    user_regs_struct registers{};
-    std::memcpy(&registers, thread.registers().data(), sizeof registers);
-    FF_RETURN_IF_ERROR(tracee.SetRegisters(registers));
+    FF_RETURN_IF_ERROR(tracee.SetRegisters(GetRegisters(thread)));
     std::string area = initial_area;
     FF_RETURN_IF_ERROR(FillXsaveArea(thread.extended_registers(), area));
     FF_RETURN_IF_ERROR(tracee.SetXsaveArea(std::move(area)));

@@ -15,9 +15,8 @@ void CreateThreads(const proto::Descriptor& descriptor, Restorer& restorer);
 // already. Touches guest memory.
 absl::Status RestoreThreadState(const proto::Descriptor& descriptor, Restorer& restorer);
 
-// Sets the registers and signal masks of the stopped `threads`, once the restorer is uninstalled.
-absl::Status RestoreRegisters(const proto::Descriptor& descriptor,
-                              const std::vector<Tracee>& threads);
+// Uninstalls the restorer, and sets the registers and signal masks of its stopped threads.
+absl::Status RestoreRegisters(const proto::Descriptor& descriptor, Restorer& restorer);
 
 // Each stop of the restorer discards a pending SIGCONT, so this comes last.
 void RestorePendingContinueSignals(const proto::Descriptor& descriptor,

@@ -16,7 +16,6 @@ namespace {
 constexpr int64_t kRestartUnlessHandlerForbids = -512;  // ERESTARTSYS
 constexpr int64_t kRestartAlways = -513;                // ERESTARTNOINTR
 constexpr int64_t kRestartUnlessHandlerRuns = -514;     // ERESTARTNOHAND
-constexpr int64_t kRestartWithRestartSyscall = -516;    // ERESTART_RESTARTBLOCK
 
 constexpr uint64_t kSyscallInstructionBytes = 2;
 
@@ -62,7 +61,7 @@ bool IsInRestartableSyscall(const user_regs_struct& registers) {
   const auto result = static_cast<int64_t>(registers.rax);
   return registers.orig_rax != kNoSyscall &&
          (result == kRestartUnlessHandlerForbids || result == kRestartAlways ||
-          result == kRestartUnlessHandlerRuns);
+          result == kRestartUnlessHandlerRuns || result == kRestartWithRestartSyscall);
 }
 
 absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, TimePoint deadline) {
@@ -111,9 +110,9 @@ absl::Status StoppedThread::AbortRestartableSequence() {
 user_regs_struct StoppedThread::GetCloneRegisters() const {
   user_regs_struct registers = registers_;
   if (IsTaggedRestart(registers.rax)) {
-    // The clone's kernel rewinds the call itself, unless a signal handler interrupts it.
+    // The clone's thread starts at the entry of the call. See EnterTimedWaits.
     registers.orig_rax = (registers.rax & ~kRestartTagMask) >> 32;
-    registers.rax = kRestartUnlessHandlerRuns;
+    registers.rax = kRestartWithRestartSyscall;
     registers.rip += kSyscallInstructionBytes;
   }
   return registers;
