@@ -221,7 +221,8 @@ class SharedOutput final : public DestinationStorage {
   absl::Status FinishDataFile(std::span<const proto::PartReceipt> parts) const {
     const UniqueFd fd(open(GetPath("data").c_str(), O_WRONLY | O_CLOEXEC));
     struct statx status {};
-    if (!fd.IsValid() ||
+    // The reply to fsync refreshes the size that a FUSE client has cached outside the kernel.
+    if (!fd.IsValid() || fsync(fd.Get()) != 0 ||
         statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
       return MakeWriteError();
     }

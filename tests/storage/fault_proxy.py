@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from s3_server import MINIO_PORT
-from storage_network import StorageNetwork
+from storage.s3_server import MINIO_PORT
+from storage.storage_network import StorageNetwork
 
 
 @dataclass
@@ -92,7 +92,7 @@ def run_fault_proxy(
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request
 
-        def log_message(self, *_: Any) -> None:  # type: ignore[override]
+        def log_message(self, *_: Any) -> None:
             pass
 
     class Server(http.server.ThreadingHTTPServer):

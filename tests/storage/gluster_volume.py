@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from local_pool import Argument, wait_until
-from storage_network import StorageNetwork
+from storage.storage_network import StorageNetwork
 
 BRICK_PORT = 24010
 CLIENT_CACHES = ("write-behind", "read-ahead", "io-cache", "quick-read", "open-behind", "md-cache")
@@ -55,8 +55,8 @@ class GlusterVolume:
         remote = {"host": self.network.address, "port": BRICK_PORT, "subvolume": "io-threads"}
         client: list[Translator] = [
             ("protocol/client", transport | {f"remote-{key}": remote[key] for key in remote}),
-            *((f"performance/{name}", {}) for name in CLIENT_CACHES),
         ]
+        client += [(f"performance/{name}", {}) for name in CLIENT_CACHES]
         (self.directory / "brick.vol").write_text(_format_volume_file(brick))
         (self.directory / "client.vol").write_text(_format_volume_file(client))
         options = self._format_options("brick", "brick")
@@ -78,8 +78,8 @@ class GlusterVolume:
         return Path(f"/proc/{self.network.pool.get_daemon_pid(host)}/root{path}")
 
     def _format_options(self, volume_name: str, log_name: str) -> list[Argument]:
-        prefix = self.directory
-        return ["-N", f"--volfile={prefix}/{volume_name}.vol", f"--log-file={prefix}/{log_name}.log"]
+        root = self.directory
+        return ["-N", f"--volfile={root}/{volume_name}.vol", f"--log-file={root}/{log_name}.log"]
 
 
 @contextlib.contextmanager

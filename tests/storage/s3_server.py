@@ -1,6 +1,7 @@
 """MinIO inside a local pool, with boto3 as an independent client."""
 
 import contextlib
+import functools
 import os
 import shutil
 import tempfile
@@ -12,7 +13,7 @@ import boto3
 import botocore.config
 import botocore.exceptions
 from local_pool import wait_until
-from storage_network import StorageNetwork
+from storage.storage_network import StorageNetwork
 
 MINIO_DIRECTORY = "/usr/local/lib/flockfork-minio/bin"
 MINIO_PORT = 9000
@@ -60,7 +61,7 @@ class S3Server:
 
     def _call_api(self, operation: str, url: str, **arguments: Any) -> Any:
         method = getattr(self._client, operation)
-        return self.network.call_inside(lambda: method(**_parse_url(url), **arguments))
+        return self.network.call_inside(functools.partial(method, **_parse_url(url), **arguments))
 
     def is_ready(self) -> bool:
         errors = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError)
@@ -101,7 +102,8 @@ class S3Server:
         """Returns the keys as credential_process prints them."""
         client = self._create_client("sts", self.endpoint_url)
         role = {"RoleArn": "arn:minio:iam:::role/test", "RoleSessionName": "test"}
-        keys = self.network.call_inside(lambda: client.assume_role(**role))["Credentials"]
+        reply = self.network.call_inside(functools.partial(client.assume_role, **role))
+        keys = reply["Credentials"]
         return {name: keys[name] for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")}
 
 

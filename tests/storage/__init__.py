@@ -1,0 +1,1 @@
+"""Storage servers and faults for the tests of the data path."""
