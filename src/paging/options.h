@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 
 #include "base/time.h"
@@ -23,6 +24,14 @@ struct PagerOptions {
   uint64_t memory_limit_bytes = UINT64_MAX;
   // If set, idle images are evicted while this is below a sixteenth of memory_limit_bytes.
   std::function<uint64_t()> read_available_bytes;
+  // A result of CreateImageFileSystem, which can hold an earlier pager's images. It is duplicated.
+  // With -1, the images end with this pager.
+  int image_file_system_fd = -1;
+  // The disk cache is off if this is empty.
+  std::filesystem::path disk_cache_directory;
+  uint64_t disk_cache_limit_bytes = UINT64_MAX;
+  // If set, the disk cache leaves at least as much available as it takes.
+  std::function<uint64_t()> read_available_disk_bytes;
   // Each process gets anonymous copies of its smallest extents, up to this size in total.
   static constexpr uint64_t kDefaultMaxCopiedBytes = uint64_t{16} << 20;
   uint64_t max_copied_bytes = kDefaultMaxCopiedBytes;

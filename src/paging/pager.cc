@@ -47,13 +47,15 @@ absl::StatusOr<std::unique_ptr<Pager>> Pager::Create(const PagerOptions& options
 }
 
 Pager::Pager(const PagerOptions& options, std::unique_ptr<Transport> transport)
-    : context_(std::make_unique<PagerContext>(options)), transport_(std::move(transport)) {}
+    : context_(std::make_unique<PagerContext>(options)),
+      shared_images_(std::make_unique<SharedImageTable>()),
+      transport_(std::move(transport)) {}
 
 Pager::~Pager() = default;
 
 absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConfig config) {
   if (config.snapshot == nullptr) {
-    return ReceivingGeneration::Open(std::move(config), *transport_, *context_);
+    return ReceivingGeneration::Open(std::move(config), *transport_, *shared_images_, *context_);
   }
   ImageShape shape = ImageIndex(std::move(config.layout)).GetShape();
   if (!config.delta.bases().empty()) {
@@ -68,13 +70,28 @@ absl::StatusOr<std::shared_ptr<Generation>> Pager::OpenGeneration(GenerationConf
   return std::make_shared<SnapshotGeneration>(std::move(config.snapshot), std::move(session));
 }
 
-std::vector<ResidentImage> Pager::ListImages() const { return context_->cache.ListImages(); }
-
-std::vector<std::string> Pager::ListStoredImageIds() const {
-  return context_->cache.ListStoredImageIds();
+std::vector<ResidentImage> Pager::ListImages() const {
+  std::vector<ResidentImage> images = context_->cache.ListImages();
+  for (ResidentImage& image : context_->disk_cache.ListImages()) {
+    if (std::ranges::count(images, image.image_id, &ResidentImage::image_id) == 0) {
+      images.push_back(std::move(image));
+    }
+  }
+  return images;
 }
 
-void Pager::RemoveImage(const std::string& image_id) { context_->cache.RemoveImage(image_id); }
+std::vector<std::string> Pager::ListStoredImageIds() const {
+  std::vector<std::string> image_ids = context_->cache.ListStoredImageIds();
+  for (const ResidentImage& image : context_->disk_cache.ListImages()) {
+    if (std::ranges::count(image_ids, image.image_id) == 0) image_ids.push_back(image.image_id);
+  }
+  return image_ids;
+}
+
+void Pager::RemoveImage(const std::string& image_id) {
+  context_->disk_cache.RemoveImage(image_id);
+  context_->cache.RemoveImage(image_id);
+}
 
 uint64_t Pager::GetStoredBytes() const { return context_->cache.GetStoredBytes(); }
 

@@ -15,6 +15,7 @@
 namespace flockfork {
 
 struct PagerContext;
+class SharedImageTable;
 
 // One host's transport and images. Thread-safe. Must outlive its generations.
 class Pager {
@@ -28,7 +29,8 @@ class Pager {
   // Returns AlreadyExists if the generation is open on this host.
   absl::StatusOr<std::shared_ptr<Generation>> OpenGeneration(GenerationConfig config);
 
-  // Returns this host's images, the most recently used first. Cheap enough to poll.
+  // Returns this host's images, the most recently used first, and then those that are only in the
+  // disk cache. Cheap enough to poll.
   std::vector<ResidentImage> ListImages() const;
 
   // Returns the image_id of each image in memory or on disk that was opened with is_stored.
@@ -57,6 +59,7 @@ class Pager {
 
  private:
   std::unique_ptr<PagerContext> context_;
+  std::unique_ptr<SharedImageTable> shared_images_;
   std::unique_ptr<Transport> transport_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "paging/cache/image_cache.h"
 #include "paging/counters.h"
+#include "paging/disk/disk_cache.h"
 #include "paging/options.h"
 
 namespace flockfork {
@@ -13,6 +14,7 @@ struct PagerContext {
   const PagerOptions options;
   PagingCounters counters;
   ImageCache cache{options, counters};
+  DiskCache disk_cache{options, counters};
 };
 
 }  // namespace flockfork

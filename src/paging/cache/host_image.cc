@@ -9,13 +9,24 @@
 #include "base/status.h"
 
 namespace flockfork {
+namespace {
 
-HostImage::HostImage(proto::ImageLayout layout, std::span<const AddressRange> mappable_ranges,
+std::vector<AddressRange> ListMappableRanges(const proto::ImageRecordHeader& header) {
+  std::vector<AddressRange> ranges;
+  for (const auto& range : header.mappable_ranges())
+    ranges.push_back({range.address(), range.size_bytes()});
+  return ranges;
+}
+
+}  // namespace
+
+HostImage::HostImage(const proto::ImageRecordHeader& header, std::unique_ptr<ImageRecord> record,
                      const PagerOptions& options)
-    : index_(std::move(layout)),
-      extents_(index_, mappable_ranges, options.max_copied_bytes),
+    : index_(header.layout()),
+      extents_(index_, ListMappableRanges(header), options.max_copied_bytes),
       uses_huge_pages_(options.is_huge_page_collapse_enabled),
       digests_(index_.GetAllPages().page_count),
+      record_(std::move(record)),
       claimed_pages_(index_.GetAllPages().page_count),
       present_pages_(index_.GetAllPages().page_count),
       copied_pages_(index_.GetAllPages().page_count),
@@ -34,6 +45,13 @@ absl::Status HostImage::AttachFile(std::shared_ptr<BackingFile> file, FileAccess
   file_access_ = access;
   const uint64_t size_bytes = (index_.GetAllPages().page_count + 1) * kPageSize;
   FF_ASSIGN_OR_RETURN(copies_, AnonymousMapping::Create(size_bytes, PageSize::kSmall));
+  if (mmap(copies_.GetBytes().data(), size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+           record_->GetFd(), static_cast<off_t>(record_->GetPageOffset(0))) == MAP_FAILED) {
+    return MakeErrnoError("mmap of %d bytes of the image's record failed", size_bytes);
+  }
+  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP, MADV_NOHUGEPAGE}) {
+    madvise(copies_.GetBytes().data(), size_bytes, advice);
+  }
   if (file_ == nullptr) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(file_view_, AnonymousMapping::Create(size_bytes, PageSize::kSmall));
   const auto advise = [&](PageRange range, int advice) {
@@ -60,8 +78,9 @@ uint64_t HostImage::WritePages(ConstPageSpan pages, std::span<const PageDigest> 
   VisitRuns(
       pages.GetRange(), [&](PageIndex page) { return claimed_pages_.Insert(page); },
       [&](PageRange run) {
-        digests_.SetDigests(run.first_page,
-                            digests.subspan(run.first_page - pages.first_page, run.page_count));
+        const auto run_digests = digests.subspan(run.first_page - pages.first_page, run.page_count);
+        digests_.SetDigests(run.first_page, run_digests);
+        record_->WriteDigests(run.first_page, run_digests);
         PartitionRange(run, extents_.GetPages(), [&](PageRange part, bool is_mapped) {
           StoreRun(pages.Slice(part), is_mapped && IsFileWritable());
         });
@@ -69,6 +88,15 @@ uint64_t HostImage::WritePages(ConstPageSpan pages, std::span<const PageDigest> 
       });
   ++write_count_;
   return new_page_count;
+}
+
+void HostImage::RecordInheritedDigests() {
+  if (!has_unrecorded_digests_.exchange(false)) return;
+  VisitBlocks(index_.GetAllPages(), [&](PageRange block) {
+    VisitMemberRuns(block, present_pages_, [&](PageRange run) {
+      record_->WriteDigests(run.first_page, digests_.GetDigests(run));
+    });
+  });
 }
 
 void HostImage::StoreRun(ConstPageSpan pages, bool is_in_file) {
@@ -201,10 +229,8 @@ uint64_t HostImage::EvictPages(PageRange range) {
   VisitMemberRuns(range, present_pages_, [&](PageRange run) {
     page_count += present_pages_.Erase(run);
     file_pages_.Erase(run);
-    if (copied_pages_.Erase(run) > 0) {
-      const std::span<std::byte> bytes = GetStorage(run, /*is_in_file=*/false).bytes;
-      madvise(bytes.data(), bytes.size(), MADV_DONTNEED);
-    }
+    record_->EraseDigests(run);
+    if (copied_pages_.Erase(run) > 0) record_->ErasePages(run);
     claimed_pages_.Erase(run);
   });
   if (file_ == nullptr) return page_count;

@@ -13,6 +13,7 @@
 #include "memory/image_mapping.h"
 #include "paging/cache/backing_file.h"
 #include "paging/cache/image_digests.h"
+#include "paging/cache/image_record.h"
 #include "paging/cache/mapped_extents.h"
 #include "paging/image_index.h"
 #include "paging/options.h"
@@ -20,22 +21,26 @@
 
 namespace flockfork {
 
-// The unmodified pages of one generation on one host. Thread-safe, except where a method says that
+// The unmodified pages of one image on one host. Thread-safe, except where a method says that
 // the image must be idle: no process, transport or other call uses it, but CopyMatchingPages may
 // run.
 //
-// The pages of the mapped extents are in a BackingFile, and all others in the daemon's own memory.
-// An image can also read the file of an earlier generation that is still in use. It then keeps the
-// pages that differ in the daemon's memory too. See journal/host-images.md.
+// The pages of the mapped extents are in a BackingFile, and all others in the ImageRecord. An image
+// can also read the file of an earlier image that is still in use. It then keeps the pages that
+// differ in its record too. See journal/host-images.md.
 class HostImage {
  public:
+  // A block with this many pages is part of a sweep, and gets a huge page.
+  static constexpr uint64_t kMinSweptPageCount = kPagesPerHugePage / 4;
+
   enum class FileAccess { kWritable, kReadOnly };
 
-  // AttachFile must follow. `mappable_ranges` is as in GenerationConfig.
-  HostImage(proto::ImageLayout layout, std::span<const AddressRange> mappable_ranges,
+  // AttachFile must follow.
+  HostImage(const proto::ImageRecordHeader& header, std::unique_ptr<ImageRecord> record,
             const PagerOptions& options);
 
-  // `file` is null if there are no mapped extents. If it is not new, InheritPages must follow.
+  // `file` is null if there are no mapped extents. If it is not new, InheritPages or RecoverPages
+  // must follow.
   absl::Status AttachFile(std::shared_ptr<BackingFile> file, FileAccess access);
 
   // Returns how many pages InheritPages would find in the file of `base`.
@@ -44,6 +49,11 @@ class HostImage {
   // file. With kWritable, `base` must be idle and the file's only other user, and is detached from
   // it. Returns false if it left out pages whose copying would take too long.
   bool InheritPages(HostImage& base, const proto::ImageDelta::Base& delta);
+  // Adds the digests of inherited pages to the record, which would delay InheritPages.
+  void RecordInheritedDigests();
+  // Takes those pages of an earlier daemon's record and file that match their digests. Returns the
+  // number of the others. The image must be idle.
+  uint64_t RecoverPages();
 
   // Stores those of `pages` that are absent, and returns their number.
   uint64_t WritePages(ConstPageSpan pages, std::span<const PageDigest> digests);
@@ -77,6 +87,8 @@ class HostImage {
 
   ImageMapping DescribeMapping() const;
 
+  const ImageRecord& GetRecord() const { return *record_; }
+  const ImageDigests& GetDigests() const { return digests_; }
   const ImageIndex& GetIndex() const { return index_; }
   const MappedExtents& GetMappedExtents() const { return extents_; }
   const PageSet& GetPresentPages() const { return present_pages_; }
@@ -85,7 +97,7 @@ class HostImage {
   // Whether a process may map all of the 2 MiB `block` from the file.
   bool IsCompleteHugeBlock(PageRange block) const;
   bool IsFileWritable() const { return file_access_ == FileAccess::kWritable; }
-  // The pages that are in the daemon's own memory.
+  // The pages that are in the record.
   const PageSet& GetCopiedPages() const { return copied_pages_; }
 
  private:
@@ -98,6 +110,8 @@ class HostImage {
   PageList FindStaleZeroPages(const HostImage& base) const;
   void InheritPromotions(const HostImage& base);
   void PunchUnusedRanges() const;
+  void RecoverRun(PageRange run, bool is_in_file, std::span<const PageDigest> expected_digests);
+  void DiscardUnverifiedPages(PageRange block);
   void StoreRun(ConstPageSpan pages, bool is_in_file);
   uint64_t GetFileOffset(PageIndex page) const;
   MutablePageSpan GetStorage(PageRange range, bool is_in_file) const;
@@ -106,6 +120,8 @@ class HostImage {
   const MappedExtents extents_;
   const bool uses_huge_pages_;
   ImageDigests digests_;
+  const std::unique_ptr<ImageRecord> record_;
+  std::atomic<bool> has_unrecorded_digests_ = false;
 
   std::shared_ptr<BackingFile> file_;
   FileAccess file_access_ = FileAccess::kWritable;

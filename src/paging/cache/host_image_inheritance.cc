@@ -56,6 +56,7 @@ bool HostImage::InheritPages(HostImage& base, const proto::ImageDelta::Base& del
       }
     }
   }
+  has_unrecorded_digests_ = true;
   return copied_bytes <= kMaxInheritedCopyBytes;
 }
 

@@ -58,60 +58,106 @@ bool IsFileWorthSharing(const HostImage& image, const HostImage& base,
                      image.GetMappedExtents().GetDataPageCount());
 }
 
+proto::ImageRecordHeader MakeRecordHeader(const GenerationConfig& config,
+                                          uint64_t sequence_number) {
+  proto::ImageRecordHeader header;
+  header.set_image_id(config.image_id);
+  *header.mutable_layout() = config.layout;
+  header.set_owner_uid(config.owner_uid);
+  header.set_affinity_key(config.affinity_key);
+  header.set_is_stored(config.is_stored);
+  header.set_sequence_number(sequence_number);
+  for (const AddressRange range : config.mappable_ranges) {
+    proto::ImageRecordHeader::AddressRange& encoded_range = *header.add_mappable_ranges();
+    encoded_range.set_address(range.address);
+    encoded_range.set_size_bytes(range.size_bytes);
+  }
+  return header;
+}
+
 }  // namespace
 
 absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationConfig& config) {
-  Entry entry{.owner_uid = config.owner_uid,
-              .affinity_key = config.affinity_key,
-              .generation_id = {config.secret.id.begin(), config.secret.id.end()},
-              .is_stored = config.is_stored,
-              .delta = config.delta};
-  if (!config.image_id.empty()) entry.generation_id = config.image_id;
   const absl::MutexLock lock(&mutex_);
-  const auto earlier = FindEntry(entry.owner_uid, entry.generation_id);
-  if (earlier != entries_.end() && earlier->is_open) {
-    return absl::AlreadyExistsError("the generation is open on this host");
-  }
-  if (earlier != entries_.end() && earlier->image->IsFileWritable() &&
-      earlier->image->GetIndex().GetLayout().SerializeAsString() ==
-          config.layout.SerializeAsString()) {
-    earlier->is_open = true;
+  image_verified_.WaitForCondition(mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return std::ranges::none_of(entries_, [&](const Entry& entry) {
+      return entry.is_unverified &&
+             (entry.affinity_key == config.affinity_key || entry.image_id == config.image_id);
+    });
+  });
+  const auto earlier = FindEntry(config.owner_uid, config.image_id);
+  if (earlier != entries_.end() && CanReopenImage(*earlier, config.layout)) {
+    ++earlier->open_count;
+    earlier->is_stored |= config.is_stored;
+    earlier->is_protected |= std::exchange(earlier->recycled_page_count, 0) > 0;
     entries_.splice(entries_.begin(), entries_, earlier);
   } else {
-    FF_RETURN_IF_ERROR(CreateImage(config, entry));
-    if (earlier != entries_.end()) earlier->generation_id.clear();  // It remains a source image.
-    const auto [present_count, data_count] = CountMemoryPages(*entry.image);
-    entry.is_protected |= !config.delta.bases().empty() && 2 * present_count < data_count &&
-                          std::ranges::any_of(entries_, [&](const Entry& other) {
-                            return other.affinity_key == entry.affinity_key &&
-                                   other.parent_number != entry.parent_number;
-                          });
-    entries_.push_front(std::move(entry));
+    FF_RETURN_IF_ERROR(CreateImage(config));
+    if (earlier != entries_.end()) earlier->is_replaced = true;
   }
-  CountUse(entries_.front());
+  Entry& entry = entries_.front();
+  CountUse(entry);
   RemoveObsoleteImages();
-  return OpenedImage{entries_.front().image, SelectSourceImages(entries_.front())};
+  if (entry.open_count == 1) entry.source_images = SelectSourceImages(entry);
+  return OpenedImage{entry.image, entry.source_images};
 }
 
-ImageCache::EntryIterator ImageCache::FindEntry(uid_t owner_uid, const std::string& generation_id) {
+bool ImageCache::CanReopenImage(const Entry& entry, const proto::ImageLayout& layout) {
+  const auto [present_count, data_count] = CountMemoryPages(*entry.image);
+  return (entry.IsOpen() || entry.image->IsFileWritable() ||
+          IsNearlyAll(present_count, data_count)) &&
+         entry.image->GetIndex().GetLayout().SerializeAsString() == layout.SerializeAsString();
+}
+
+ImageCache::EntryIterator ImageCache::FindEntry(uid_t owner_uid, const std::string& image_id) {
   return std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.owner_uid == owner_uid && entry.generation_id == generation_id &&
-           !generation_id.empty();
+    return entry.owner_uid == owner_uid && entry.image_id == image_id && !entry.is_replaced &&
+           !entry.is_unverified;
   });
 }
 
-absl::Status ImageCache::CreateImage(const GenerationConfig& config, Entry& entry) {
-  entry.image = std::make_shared<HostImage>(config.layout, config.mappable_ranges, options_);
-  entry.parent_number = entry.sequence_number = ++image_count_;
+absl::Status ImageCache::CreateImage(const GenerationConfig& config) {
+  if (!directory_.IsValid()) {
+    FF_ASSIGN_OR_RETURN(directory_, CreateImageFileSystem());
+  }
+  const proto::ImageRecordHeader header = MakeRecordHeader(config, ++image_count_);
+  FF_ASSIGN_OR_RETURN(auto record, ImageRecord::Create(directory_.Get(), header));
+  Entry entry = MakeEntry(header, std::move(record));
+  entry.delta = config.delta;
+  if (absl::Status status = AttachBestFile(entry); !status.ok()) {
+    entry.image->GetRecord().Unlink();
+    return status;
+  }
+  const auto [present_count, data_count] = CountMemoryPages(*entry.image);
+  entry.is_protected |= !config.delta.bases().empty() && 2 * present_count < data_count &&
+                        std::ranges::any_of(entries_, [&](const Entry& other) {
+                          return other.affinity_key == entry.affinity_key &&
+                                 other.parent_number != entry.parent_number;
+                        });
+  entries_.push_front(std::move(entry));
+  return absl::OkStatus();
+}
+
+ImageCache::Entry ImageCache::MakeEntry(const proto::ImageRecordHeader& header,
+                                        std::unique_ptr<ImageRecord> record) const {
+  return {.owner_uid = header.owner_uid(),
+          .affinity_key = header.affinity_key(),
+          .image_id = header.image_id(),
+          .is_stored = header.is_stored(),
+          .image = std::make_shared<HostImage>(header, std::move(record), options_),
+          .parent_number = header.sequence_number(),
+          .sequence_number = header.sequence_number()};
+}
+
+absl::Status ImageCache::AttachBestFile(Entry& entry) {
   if (!options_.is_reuse_enabled) return AttachNewFile(entry);
-  for (const proto::ImageDelta::Base& delta : config.delta.bases()) {
+  for (const proto::ImageDelta::Base& delta : entry.delta.bases()) {
     const auto base = FindEntry(entry.owner_uid, delta.generation_id());
     if (base != entries_.end()) return DeriveImage(entry, *base, delta);
   }
   for (Entry& base : entries_) {
-    if (base.owner_uid != entry.owner_uid || base.generation_id.empty()) continue;
-    const auto delta =
-        DeriveIndirectDelta(entry.generation_id, entry.delta, base.generation_id, base.delta);
+    if (base.owner_uid != entry.owner_uid || base.is_replaced || base.is_unverified) continue;
+    const auto delta = DeriveIndirectDelta(entry.image_id, entry.delta, base.image_id, base.delta);
     if (delta.has_value()) return DeriveImage(entry, base, *delta);
   }
   return AttachNewFile(entry);
@@ -128,10 +174,9 @@ void ImageCache::CountUse(Entry& entry) {
 
 absl::Status ImageCache::AttachNewFile(Entry& entry) {
   if (entry.image->GetMappedExtents().GetPages().GetSize() > 0) {
-    if (!directory_.IsValid()) {
-      FF_ASSIGN_OR_RETURN(directory_, CreateImageFileSystem());
-    }
-    FF_ASSIGN_OR_RETURN(entry.file, BackingFile::Create(directory_.Get()));
+    FF_ASSIGN_OR_RETURN(
+        entry.file,
+        BackingFile::Create(directory_.Get(), entry.image->GetRecord().GetBackingFileName()));
   }
   return entry.image->AttachFile(entry.file, HostImage::FileAccess::kWritable);
 }
@@ -146,7 +191,7 @@ absl::Status ImageCache::DeriveImage(Entry& entry, Entry& base,
   if (2 * image.CountInheritablePages(*base.image, delta) <=
       base.image->GetPresentPages().GetSize() - base.image->GetCopiedPages().GetSize()) {
     FF_RETURN_IF_ERROR(AttachNewFile(entry));
-  } else if (!base.is_open && std::ranges::none_of(sharers, &Entry::is_open)) {
+  } else if (!base.IsOpen() && std::ranges::none_of(sharers, &Entry::IsOpen)) {
     FF_RETURN_IF_ERROR(image.AttachFile(base.file, HostImage::FileAccess::kWritable));
     entry.file = std::move(base.file);
     for (Entry* sharer : sharers) {
@@ -159,15 +204,16 @@ absl::Status ImageCache::DeriveImage(Entry& entry, Entry& base,
   } else {
     return AttachNewFile(entry);
   }
+  if (entry.file != nullptr && (base.file == nullptr || base.file == entry.file)) {
+    image.GetRecord().LinkBackingFile(base.image->GetRecord());
+  }
   const bool has_all_equal_pages = image.InheritPages(*base.image, delta);
   base.is_superseded =
       has_all_equal_pages &&
       CountMemoryPages(*base.image).first == base.image->GetPresentPages().GetSize() &&
       (base.file == nullptr || base.file == entry.file);
-  if (base.is_superseded && !base.is_open) {
-    removed_images_.push_back(base.image);
-    maintenance_thread_.RequestStep();
-  }
+  if (base.is_superseded && !base.IsOpen()) removed_images_.push_back(base.image);
+  maintenance_thread_.RequestStep();
   counters_.inherited_pages += image.GetPresentPages().GetSize();
   return absl::OkStatus();
 }
@@ -184,15 +230,26 @@ std::vector<std::weak_ptr<HostImage>> ImageCache::SelectSourceImages(
   for (const bool needs_same_key : {true, false}) {
     for (const Entry& entry : entries_) {
       // Two images that lent to each other would take their locks in both orders.
-      if (entry.sequence_number < target_entry.sequence_number &&
-          entry.owner_uid == target_entry.owner_uid &&
+      if (!entry.is_unverified && entry.owner_uid == target_entry.owner_uid &&
           (entry.affinity_key == target_entry.affinity_key) == needs_same_key &&
-          source_images.size() < kMaxSourceImageCount) {
+          source_images.size() < kMaxSourceImageCount && !DependsOnImage(entry, image)) {
         source_images.push_back(entry.image);
       }
     }
   }
   return source_images;
+}
+
+bool ImageCache::DependsOnImage(const Entry& entry, const HostImage& image) const {
+  absl::flat_hash_set<const HostImage*> reached_images = {entry.image.get()};
+  for (size_t count = 0; std::exchange(count, reached_images.size()) < reached_images.size();) {
+    for (const Entry& other : entries_) {
+      if (!reached_images.contains(other.image.get())) continue;
+      for (const auto& source_image : other.source_images)
+        reached_images.insert(source_image.lock().get());
+    }
+  }
+  return reached_images.contains(&image);
 }
 
 std::vector<ImageCache::Entry*> ImageCache::ListFileSharers(const Entry& entry) {
@@ -210,7 +267,8 @@ void ImageCache::CloseImage(const HostImage& image) {
     const absl::MutexLock lock(&mutex_);
     const auto closed = std::ranges::find_if(
         entries_, [&](const Entry& entry) { return entry.image.get() == &image; });
-    closed->is_open = false;
+    if (--closed->open_count > 0) return;
+    closed->source_images.clear();
     // The decay during a long fork does not count.
     closed->frequency = std::max(closed->frequency, MakeSingleUse());
     entries_.splice(entries_.begin(), entries_, closed);
@@ -251,7 +309,7 @@ bool ImageCache::PrepareBlock() {
 
 bool ImageCache::RecycleLentBlock(size_t retained_count, bool includes_protected) {
   for (Entry& entry : entries_) {
-    if (entry.is_open || (entry.is_protected && !includes_protected) ||
+    if (entry.IsOpen() || (entry.is_protected && !includes_protected) ||
         !ListFileSharers(entry).empty()) {
       continue;
     }
@@ -274,13 +332,16 @@ std::vector<ResidentImage> ImageCache::ListImages() const {
   const absl::MutexLock lock(&mutex_);
   for (const Entry& entry : entries_) {
     const auto [present_count, data_count] = CountMemoryPages(*entry.image);
+    const uint64_t unverified_bytes =
+        entry.is_unverified && entry.file != nullptr ? entry.file->GetAllocatedBytes() : 0;
     images.push_back({.owner_uid = entry.owner_uid,
                       .affinity_key = entry.affinity_key,
-                      .generation_id = entry.generation_id,
-                      .resident_bytes = present_count * kPageSize,
+                      .image_id = entry.image_id,
+                      .resident_bytes = std::clamp(unverified_bytes, present_count * kPageSize,
+                                                   data_count * kPageSize),
                       .total_bytes = data_count * kPageSize,
                       .is_complete = present_count == data_count,
-                      .is_in_use = entry.is_open});
+                      .is_in_use = entry.IsOpen() && !entry.is_unverified});
   }
   return images;
 }
@@ -289,14 +350,14 @@ std::vector<std::string> ImageCache::ListStoredImageIds() const {
   std::vector<std::string> image_ids;
   const absl::MutexLock lock(&mutex_);
   for (const Entry& entry : entries_) {
-    if (entry.is_stored) image_ids.push_back(entry.generation_id);
+    if (entry.is_stored) image_ids.push_back(entry.image_id);
   }
   return image_ids;
 }
 
 void ImageCache::RemoveImage(const std::string& image_id) {
   const absl::MutexLock lock(&mutex_);
-  for (Entry& entry : entries_) entry.is_superseded |= entry.generation_id == image_id;
+  for (Entry& entry : entries_) entry.is_superseded |= entry.image_id == image_id;
   RemoveObsoleteImages();
 }
 
@@ -313,7 +374,7 @@ uint64_t ImageCache::GetIdleBytes() const {
 uint64_t ImageCache::GetOpenBytes() const {
   const absl::MutexLock lock(&mutex_);
   const Usage usage = MeasureUsage();
-  return usage.total_bytes - usage.idle_bytes;
+  return usage.total_bytes - usage.idle_bytes - usage.unverified_bytes;
 }
 
 ImageCache::Usage ImageCache::MeasureUsage() const {
@@ -321,13 +382,14 @@ ImageCache::Usage ImageCache::MeasureUsage() const {
   absl::flat_hash_set<const BackingFile*> counted_files = {nullptr};
   for (const bool is_open : {true, false}) {
     for (const Entry& entry : entries_) {
-      if (entry.is_open != is_open) continue;
+      if (entry.IsOpen() != is_open) continue;
       uint64_t size_bytes = entry.image->GetCopiedPages().GetSize() * kPageSize;
       if (counted_files.insert(entry.file.get()).second) {
         size_bytes += entry.file->GetAllocatedBytes();
       }
       usage.total_bytes += size_bytes;
       if (!is_open) usage.idle_bytes += size_bytes;
+      if (entry.is_unverified) usage.unverified_bytes += size_bytes;
     }
   }
   return usage;
@@ -347,7 +409,7 @@ void ImageCache::EvictBytes(uint64_t size_bytes) {
   const uint64_t target_bytes = initial_bytes - std::min(initial_bytes, size_bytes);
   while (MeasureUsage().idle_bytes > target_bytes) {
     Entry& entry = *std::ranges::min_element(entries_, {}, [](const Entry& candidate) {
-      return std::pair(candidate.is_open, candidate.frequency);
+      return std::pair(candidate.IsOpen(), candidate.frequency);
     });
     HostImage& image = *entry.image;
     // An image that shares its file can only be removed as a whole.
@@ -369,7 +431,7 @@ void ImageCache::EvictBytes(uint64_t size_bytes) {
 void ImageCache::RemoveObsoleteImages() {
   std::vector<Entry*> idle_entries;
   for (Entry& entry : entries_) {
-    if (!entry.is_open && !entry.is_superseded) idle_entries.push_back(&entry);
+    if (!entry.IsOpen() && !entry.is_superseded) idle_entries.push_back(&entry);
   }
   if (idle_entries.size() > kMaxIdleImageCount) {
     // The smallest of the older half, so that many small forks do not displace a large index.
@@ -379,9 +441,10 @@ void ImageCache::RemoveObsoleteImages() {
     })->is_superseded = true;
   }
   entries_.remove_if([](const Entry& entry) {
-    if (entry.is_open || (!entry.is_superseded && entry.image->GetPresentPages().GetSize() > 0)) {
+    if (entry.IsOpen() || (!entry.is_superseded && entry.image->GetPresentPages().GetSize() > 0)) {
       return false;
     }
+    entry.image->GetRecord().Unlink();
     entry.image->DetachFile();  // A target image can still hold the image while the file changes.
     return true;
   });
@@ -398,7 +461,8 @@ uint64_t ImageCache::RelieveMemoryPressure() {
 uint64_t ImageCache::MeasureObtainableBytes() {
   const absl::MutexLock lock(&mutex_);
   const uint64_t available_bytes = RelieveMemoryPressure();
-  return available_bytes + MeasureUsage().idle_bytes;
+  const Usage usage = MeasureUsage();
+  return available_bytes + usage.idle_bytes + usage.unverified_bytes;
 }
 
 TimePoint ImageCache::MonitorMemory() {
@@ -412,16 +476,21 @@ TimePoint ImageCache::MonitorMemory() {
 
 TimePoint ImageCache::MaintainImages() {
   std::vector<std::shared_ptr<HostImage>> removed_images;
-  std::vector<std::shared_ptr<HostImage>> images;
+  std::vector<std::weak_ptr<HostImage>> images;
+  std::vector<std::shared_ptr<HostImage>> idle_images;
   {
     const absl::MutexLock lock(&mutex_);
     removed_images.swap(removed_images_);
     for (const Entry& entry : entries_) {
-      if (!entry.is_open) images.push_back(entry.image);
+      images.push_back(entry.image);
+      if (!entry.IsOpen()) idle_images.push_back(entry.image);
     }
   }
   removed_images.clear();
-  for (const auto& image : images) image->UpdateDigestIndex();
+  for (const auto& weak_image : images) {
+    if (const auto image = weak_image.lock()) image->RecordInheritedDigests();
+  }
+  for (const auto& image : idle_images) image->UpdateDigestIndex();
   return TimePoint::max();
 }
 

@@ -30,6 +30,10 @@ class ImageDigests {
 
   // Returns an indexed page with each of `digests`, or kNoPage.
   PageList FindPages(std::span<const PageDigest> digests) const;
+  // Returns the digests of present pages that lie within one 2 MiB block.
+  std::span<const PageDigest> GetDigests(PageRange pages) const {
+    return {&GetDigest(pages.first_page), pages.page_count};
+  }
   // Whether the present pages from `first_page` on have `digests`.
   bool HasDigests(PageIndex first_page, std::span<const PageDigest> digests) const;
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/machine.h"
 #include "base/status.h"
 
 namespace flockfork {
@@ -13,43 +12,54 @@ namespace {
 
 constexpr Duration kReadRetryInterval = 50ms;
 
-// A block with this many pages is part of a sweep. It gets a huge page, and in a sequential sweep
-// so do the next blocks, in parallel: the first write to free memory of a VM can take 8 ms per
-// block.
-constexpr uint64_t kMinSweptPageCount = kPagesPerHugePage / 4;
-constexpr uint64_t kLookaheadBlockCount = 8;
-
-// Even a full host keeps this many blocks of served files, so that read-ahead is not lost.
-constexpr size_t kMinServedBlockCount = 4;
-
 }  // namespace
 
-ReceivedImage::ReceivedImage(ImageCache::OpenedImage opened_image, PagerContext& context)
+ReceivedImage::ReceivedImage(ImageCache::OpenedImage opened_image,
+                             std::shared_ptr<SharedImage> shared_image, PagerContext& context)
     : image_(std::move(opened_image.image)),
       source_images_(std::move(opened_image.source_images)),
-      context_(context),
-      reused_page_count_(image_->GetPresentPages().GetSize()),
-      prepared_blocks_(GetIndex().GetAllPages().page_count),
-      swept_blocks_(GetIndex().GetAllPages().page_count),
-      expected_blocks_(GetIndex().GetAllPages().page_count),
-      preparation_pool_(std::make_unique<WorkerPool>(
-          "ff-huge-pages", std::min<size_t>(kLookaheadBlockCount, GetUsableCoreCount()))),
-      evicted_pages_(GetIndex().GetAllPages().page_count) {}
+      shared_image_(std::move(shared_image)),
+      context_(context) {}
 
 ReceivedImage::~ReceivedImage() {
-  preparation_pool_.reset();
+  SetStandby(false);
+  shared_image_.reset();
   context_.cache.CloseImage(*image_);
 }
 
-void ReceivedImage::SetSession(Session* session) { session_ = session; }
+void ReceivedImage::AttachSession(Session& session, std::span<const PageRange> present_ranges) {
+  session_ = &session;
+  shared_image_->AddListener(*this);
+  const PageSet local_pages = shared_image_->GetLocalPages();
+  for (const PageRange range : present_ranges) {
+    reused_page_count_ += range.page_count;
+    PartitionRange(range, local_pages, [&](PageRange run, bool is_local) {
+      if (!is_local) session.ForgetPages(run);
+    });
+  }
+}
+
+void ReceivedImage::RequestPage(PageIndex page) {
+  requested_pages_.Insert(page);
+  session_.load()->RequestPage(page);
+  shared_image_->RequestDiskPages({page, 1});
+}
+
+void ReceivedImage::RefetchPages(PageRange range) {
+  session_.load()->ForgetPages(range);
+  // The session has ignored the earlier requests.
+  for (const PageIndex page : requested_pages_.ListPages(range, range.page_count)) {
+    session_.load()->RequestPage(page);
+  }
+}
 
 void ReceivedImage::WritePages(PageIndex first_page, std::span<const std::byte> pages,
                                std::span<const PageDigest> digests) {
   const PageRange range{first_page, digests.size()};
-  PrepareBlocks(range);
+  shared_image_->PrepareBlocks(range);
   fetched_page_count_ += image_->WritePages({first_page, pages}, digests);
   stored_file_pages_.WritePages({first_page, pages});
-  DeliverPages(range);
+  shared_image_->PublishPages(range);
 }
 
 bool ReceivedImage::ReadPresentPage(PageIndex page, std::span<std::byte> destination) {
@@ -58,6 +68,7 @@ bool ReceivedImage::ReadPresentPage(PageIndex page, std::span<std::byte> destina
     std::ranges::copy(source.bytes, destination.begin());
     is_present = true;
   };
+  if (!image_->GetPresentPages().Contains(page)) shared_image_->LoadDiskPages({page, 1});
   image_->VisitPages({page, 1}, copy_page);
   if (!is_present) stored_file_pages_.VisitPages({page, 1}, copy_page);
   return is_present;
@@ -68,7 +79,7 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
   const PageRange range{first_page, digests.size()};
   const PageSet& present_pages = image_->GetPresentPages();
   const auto prepare_blocks = [&](uint64_t page_count) {
-    if (page_count > 0) PrepareBlocks({first_page, page_count});
+    if (page_count > 0) shared_image_->PrepareBlocks({first_page, page_count});
   };
   for (const std::weak_ptr<HostImage>& weak_source_image : source_images_) {
     const std::shared_ptr<HostImage> source_image = weak_source_image.lock();
@@ -91,67 +102,13 @@ void ReceivedImage::FillFromCache(PageIndex first_page, std::span<const PageDige
   });
   context_.counters.cache_hits += hit_count;
   context_.counters.cache_misses += range.page_count - hit_count;
-  DeliverPages(range);
-}
-
-void ReceivedImage::PrepareBlocks(PageRange range) {
-  VisitBlocks(range, [&](PageRange block) {
-    const bool is_swept =
-        image_->GetPresentPages().Count(block) + IntersectRanges(block, range).page_count >=
-        kMinSweptPageCount;
-    if (is_swept && swept_blocks_.Insert(block.first_page)) PrepareNextBlocks(block);
-    if (is_swept || !image_->CanPromoteBlock(block) ||
-        expected_blocks_.Contains(block.first_page)) {
-      PrepareBlock(block);
-    }
-  });
-}
-
-void ReceivedImage::PrepareNextBlocks(PageRange block) {
-  const bool is_sequential = std::ranges::any_of(
-      recent_block_ends_,
-      [&](const std::atomic<PageIndex>& end) { return end == block.first_page; });
-  recent_block_ends_[swept_blocks_.GetSize() % recent_block_ends_.size()] = block.GetEnd();
-  for (uint64_t index = 0; is_sequential && index < kLookaheadBlockCount; ++index) {
-    block.first_page = block.GetEnd();
-    if (image_->CanPromoteBlock(block) && expected_blocks_.Insert(block.first_page)) {
-      preparation_pool_->SubmitFunction([this, block] { PrepareBlock(block); }, /*is_urgent=*/true);
-    }
-  }
-}
-
-void ReceivedImage::PrepareBlock(PageRange block) {
-  if (prepared_blocks_.Insert(block.first_page)) {
-    const bool has_room = context_.cache.PrepareBlock();
-    if (GetIndex().GetServedPages().Count(block) > 0) EvictServedBlocks(block, has_room);
-  }
-  if (image_->CanPromoteBlock(block)) image_->PromoteBlock(block);
-}
-
-void ReceivedImage::EvictServedBlocks(PageRange new_block, bool has_room) {
-  const absl::MutexLock lock(&eviction_mutex_);
-  // Admission does not count these pages, so they leave most free memory to the clones.
-  const uint64_t max_bytes =
-      std::min(context_.options.cache_limit_bytes, context_.options.memory_limit_bytes / 8);
-  const size_t max_count = std::max(
-      kMinServedBlockCount, has_room ? max_bytes / kHugePageSize : served_blocks_.size() * 7 / 8);
-  const auto is_evictable = [this, is_standby = is_standby_](PageIndex page) {
-    return GetIndex().GetServedPages().Contains(page) &&
-           (!is_standby || GetIndex().IsExcludedFromStandby(page));
-  };
-  served_blocks_.push_back(new_block);
-  for (; served_blocks_.size() > max_count; served_blocks_.pop_front()) {
-    prepared_blocks_.Erase(served_blocks_.front().first_page);
-    VisitRuns(served_blocks_.front(), is_evictable, [&](PageRange run) {
-      evicted_pages_.Insert(run);
-      context_.counters.evicted_pages += image_->EvictPages(run);
-    });
-  }
+  shared_image_->PublishPages(range);
 }
 
 void ReceivedImage::ForgetEvictedPages(PageRange range) {
   const auto is_evicted = [&](PageIndex page) {
-    return evicted_pages_.Contains(page) && !stored_file_pages_.GetStoredPages().Contains(page);
+    return shared_image_->WasEvicted(page) && !shared_image_->IsOnDisk(page) &&
+           !stored_file_pages_.GetStoredPages().Contains(page);
   };
   VisitRuns(range, is_evicted, [&](PageRange run) {
     PartitionRange(run, image_->GetPresentPages(), [&](PageRange part, bool is_present) {
@@ -163,14 +120,14 @@ void ReceivedImage::ForgetEvictedPages(PageRange range) {
 }
 
 void ReceivedImage::SetStandby(bool is_standby) {
-  const absl::MutexLock lock(&eviction_mutex_);
-  if (!std::exchange(is_standby_, is_standby) && is_standby) {
-    ForgetEvictedPages(GetIndex().GetAllPages());
-  }
+  const absl::MutexLock lock(&standby_mutex_);
+  if (std::exchange(is_standby_, is_standby) == is_standby) return;
+  shared_image_->ChangeStandbyCount(is_standby ? 1 : -1);
+  if (is_standby && session_ != nullptr) ForgetEvictedPages(GetIndex().GetAllPages());
 }
 
 bool ReceivedImage::IsStandby() const {
-  const absl::MutexLock lock(&eviction_mutex_);
+  const absl::MutexLock lock(&standby_mutex_);
   return is_standby_;
 }
 
@@ -186,10 +143,6 @@ void ReceivedImage::CopyPagesToFile(std::span<const PageRange> ranges, UniqueFd 
 
 // A handler or a read that is added later finds the pages present.
 void ReceivedImage::DeliverPages(PageRange range) {
-  VisitBlocks(range, [&](PageRange block) {
-    // Concurrent writers may each have found too few pages in PrepareBlocks.
-    if (image_->GetPresentPages().Count(block) >= kMinSweptPageCount) PrepareBlock(block);
-  });
   const absl::ReaderMutexLock lock(&mutex_);
   for (FaultHandler* handler : handlers_) DeliverToHandler(*handler, range);
   for (BlockingRead* read : reads_) {
@@ -281,9 +234,10 @@ void ReceivedImage::RequestMissingPages(PageRange range, BlockingRead& read, boo
     ForgetEvictedPages(run);
     RequestPage(run.first_page);
     PrefetchPages(run);
+    shared_image_->RequestDiskPages(run);
     // The server ignores a hint for a page that the group has been sent before.
     for (PageIndex page = run.first_page + 1; page < run.GetEnd(); ++page) {
-      if (is_retry || evicted_pages_.Contains(page)) RequestPage(page);
+      if (is_retry || shared_image_->WasEvicted(page)) RequestPage(page);
     }
   });
 }

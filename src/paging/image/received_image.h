@@ -3,9 +3,7 @@
 #include <absl/status/statusor.h>
 #include <absl/synchronization/mutex.h>
 
-#include <array>
 #include <atomic>
-#include <deque>
 #include <memory>
 #include <stop_token>
 #include <vector>
@@ -13,25 +11,29 @@
 #include "paging/fault/fault_handler.h"
 #include "paging/fault/page_provider.h"
 #include "paging/image/blocking_read.h"
+#include "paging/image/shared_image.h"
 #include "paging/image/stored_file_pages.h"
 #include "paging/pager_context.h"
-#include "transport/runtime/worker_pool.h"
 #include "transport/transport.h"
 
 namespace flockfork {
 
-// Connects an open HostImage to the transport and to the processes that wait for its pages.
-// Thread-safe.
-//
-// Pages of memory stay until the image is closed. Served files can exceed the host's memory, so
-// their oldest blocks are evicted, unless a standby must keep them.
-class ReceivedImage final : public PageSink, public PageProvider {
+// Connects an open HostImage to one generation's session, and to the processes that wait for its
+// pages. Thread-safe.
+class ReceivedImage final : public PageSink, public PageProvider, private SharedImage::Listener {
  public:
-  ReceivedImage(ImageCache::OpenedImage opened_image, PagerContext& context);
+  ReceivedImage(ImageCache::OpenedImage opened_image, std::shared_ptr<SharedImage> shared_image,
+                PagerContext& context);
   ~ReceivedImage() override;
 
-  // `session` must stay valid for as long as any method can run.
-  void SetSession(Session* session);
+  // Returns SessionConfig::present_ranges.
+  std::vector<PageRange> ListLocalRanges() const {
+    return shared_image_->GetLocalPages().ListRuns();
+  }
+  // `session` was opened with `present_ranges`. It must stay valid until DetachSession, after which
+  // only the methods of PageSink may run.
+  void AttachSession(Session& session, std::span<const PageRange> present_ranges);
+  void DetachSession() { shared_image_->RemoveListener(*this); }
   bool WaitForServer(Duration timeout) const { return session_.load()->WaitForServer(timeout); }
 
   // PageSink:
@@ -42,7 +44,7 @@ class ReceivedImage final : public PageSink, public PageProvider {
                      std::span<bool> is_filled) override;
 
   // PageProvider:
-  void RequestPage(PageIndex page) override { session_.load()->RequestPage(page); }
+  void RequestPage(PageIndex page) override;
   SourceTimeout& GetSourceTimeout() override { return source_timeout_; }
 
   void PrefetchPages(PageRange range) { session_.load()->PrefetchPages(range); }
@@ -72,12 +74,11 @@ class ReceivedImage final : public PageSink, public PageProvider {
   uint64_t GetReusedBytes() const { return reused_page_count_ * kPageSize; }
 
  private:
-  void PrepareBlocks(PageRange range);
-  void PrepareNextBlocks(PageRange block);
-  void PrepareBlock(PageRange block);
-  void EvictServedBlocks(PageRange new_block, bool has_room);
+  // SharedImage::Listener:
+  void DeliverPages(PageRange range) override;
+  void RefetchPages(PageRange range) override;
+
   void ForgetEvictedPages(PageRange range);
-  void DeliverPages(PageRange range);
   void DeliverToHandler(FaultHandler& handler, PageRange range) const;
 
   void AddRead(BlockingRead& read);
@@ -86,23 +87,16 @@ class ReceivedImage final : public PageSink, public PageProvider {
 
   const std::shared_ptr<HostImage> image_;
   const std::vector<std::weak_ptr<HostImage>> source_images_;
+  std::shared_ptr<SharedImage> shared_image_;
   PagerContext& context_;
   std::atomic<Session*> session_ = nullptr;
   SourceTimeout source_timeout_{context_.options.source_timeout};
   std::atomic<uint64_t> fetched_page_count_ = 0;
-  std::atomic<uint64_t> reused_page_count_;
-  // These three hold the first pages of blocks.
-  PageSet prepared_blocks_;
-  PageSet swept_blocks_;
-  PageSet expected_blocks_;
-  std::array<std::atomic<PageIndex>, 16> recent_block_ends_{};  // Of the last swept blocks.
-  std::unique_ptr<WorkerPool> preparation_pool_;
+  std::atomic<uint64_t> reused_page_count_ = 0;
+  PageSet requested_pages_{GetIndex().GetAllPages().page_count};
 
-  mutable absl::Mutex eviction_mutex_;
-  bool is_standby_ ABSL_GUARDED_BY(eviction_mutex_) = false;
-  std::deque<PageRange> served_blocks_ ABSL_GUARDED_BY(eviction_mutex_);  // Oldest first.
-  // Never cleared: a page can be forgotten while the transport still passes it to WritePages.
-  PageSet evicted_pages_;
+  mutable absl::Mutex standby_mutex_;
+  bool is_standby_ ABSL_GUARDED_BY(standby_mutex_) = false;
   StoredFilePages stored_file_pages_{GetIndex().GetAllPages().page_count};
 
   mutable absl::Mutex mutex_;

@@ -9,24 +9,28 @@
 
 namespace flockfork {
 
-absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(GenerationConfig config,
-                                                                      Transport& transport,
-                                                                      PagerContext& context) {
+absl::StatusOr<std::shared_ptr<Generation>> ReceivingGeneration::Open(
+    GenerationConfig config, Transport& transport, SharedImageTable& shared_images,
+    PagerContext& context) {
+  if (config.image_id.empty()) config.image_id = {config.secret.id.begin(), config.secret.id.end()};
   FF_ASSIGN_OR_RETURN(auto opened_image, context.cache.OpenImage(config));
-  auto new_image = std::make_unique<ReceivedImage>(std::move(opened_image), context);
+  auto shared_image = shared_images.AcquireImage(
+      opened_image.image, context.disk_cache.OpenFile(config, opened_image.image), context);
+  auto new_image =
+      std::make_unique<ReceivedImage>(std::move(opened_image), std::move(shared_image), context);
   ReceivedImage& image = *new_image;
   const std::shared_ptr<ReceivingGeneration> generation(
       new ReceivingGeneration(std::move(new_image), transport.GetEndpoint(), context));
   image.SetStandby(generation->IsServer(config.group));
-  FF_ASSIGN_OR_RETURN(
-      generation->session_,
-      transport.OpenSession({.secret = config.secret,
-                             .image = image.GetIndex().GetShape(),
-                             .group = std::move(config.group),
-                             .sink = &image,
-                             .has_cached_pages = image.HasSourceImages(),
-                             .present_ranges = image.GetHostImage().GetPresentPages().ListRuns()}));
-  image.SetSession(generation->session_.get());
+  const std::vector<PageRange> present_ranges = image.ListLocalRanges();
+  FF_ASSIGN_OR_RETURN(generation->session_,
+                      transport.OpenSession({.secret = config.secret,
+                                             .image = image.GetIndex().GetShape(),
+                                             .group = std::move(config.group),
+                                             .sink = &image,
+                                             .has_cached_pages = image.HasSourceImages(),
+                                             .present_ranges = present_ranges}));
+  image.AttachSession(*generation->session_, present_ranges);
   return generation;
 }
 

@@ -17,7 +17,9 @@ class ReceivingGeneration final : public Generation,
  public:
   static absl::StatusOr<std::shared_ptr<Generation>> Open(GenerationConfig config,
                                                           Transport& transport,
+                                                          SharedImageTable& shared_images,
                                                           PagerContext& context);
+  ~ReceivingGeneration() override { image_->DetachSession(); }
 
   absl::Status ReadPagesUntilStopped(PageIndex first_page, std::span<std::byte> destination,
                                      const std::stop_token& stop_token) override;
