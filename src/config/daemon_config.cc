@@ -116,6 +116,7 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadBoolean("cache.enabled", config.cache.is_enabled);
   config.cache.limit_bytes = config.max_clone_count == 0 ? 0 : config.memory_limit_bytes;
   reader.ReadMebibytes("cache.limit_mib", config.cache.limit_bytes);
+  reader.ReadMebibytes("cache.disk_limit_mib", config.cache.disk_limit_bytes);
   uint64_t unused_bytes = 0;  // Settings files of 0.3.0 can have this key.
   reader.ReadMebibytes("cache.spare_limit_mib", unused_bytes);
 }

@@ -33,6 +33,7 @@ struct DaemonConfig {
   struct Cache {
     bool is_enabled = true;
     uint64_t limit_bytes = 0;  // Default: memory_limit_bytes.
+    uint64_t disk_limit_bytes = uint64_t{128} << 30;
   };
 
   struct Files {

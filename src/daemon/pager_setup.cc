@@ -1,8 +1,15 @@
 #include "daemon/pager_setup.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
 #include <limits>
 
 #include "system/available_memory.h"
+#include "system/image_file_system.h"
+#include "system/service_notification.h"
 
 namespace flockfork {
 namespace {
@@ -40,6 +47,34 @@ MetricFamily MakeFaultHistogram(const FaultLatencyHistogram& latency) {
   return family;
 }
 
+// The descriptor stays open until the daemon ends.
+int OpenImageFileSystem(const DaemonConfig& config) {
+  UniqueFd directory = TakeStoredDescriptor();
+  if (directory.IsValid()) return directory.Release();
+  // Without a service manager, the operator can mount a tmpfs here. Any other user who could
+  // write to it could plant an image.
+  directory.Reset(
+      open((config.runtime_directory / "images").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct statfs file_system {};
+  struct statx attributes {};
+  if (fstatfs(directory.Get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC &&
+      statx(directory.Get(), "", AT_EMPTY_PATH, STATX_MODE | STATX_UID, &attributes) == 0 &&
+      (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 && attributes.stx_uid == 0 &&
+      attributes.stx_mode == (S_IFDIR | S_IRWXU)) {
+    return directory.Release();
+  }
+  // After a failure, each fork makes the same call and reports the error.
+  directory = CreateImageFileSystem().value_or(UniqueFd());
+  if (directory.IsValid()) StoreDescriptor(directory.Get());
+  return directory.Release();
+}
+
+uint64_t ReadAvailableDiskBytes(const DaemonConfig& config) {
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(config.data_directory, error).available;
+  return error ? 0 : free_bytes - std::min(free_bytes, config.min_free_disk_bytes);
+}
+
 }  // namespace
 
 PagerOptions MakePagerOptions(const DaemonConfig& config) {
@@ -49,6 +84,10 @@ PagerOptions MakePagerOptions(const DaemonConfig& config) {
           .cache_limit_bytes = config.cache.limit_bytes,
           .memory_limit_bytes = config.memory_limit_bytes,
           .read_available_bytes = ReadAvailableMemoryBytes,
+          .image_file_system_fd = OpenImageFileSystem(config),
+          .disk_cache_directory = config.data_directory / "image-cache",
+          .disk_cache_limit_bytes = config.cache.disk_limit_bytes,
+          .read_available_disk_bytes = std::bind_front(ReadAvailableDiskBytes, config),
           .is_huge_page_collapse_enabled = config.is_huge_page_collapse_enabled};
 }
 

@@ -7,6 +7,7 @@
 
 namespace flockfork {
 
+// The options use the tmpfs in which the previous daemon has left its images.
 PagerOptions MakePagerOptions(const DaemonConfig& config);
 
 std::vector<prometheus::MetricFamily> CollectPagerMetrics(const Pager& pager);

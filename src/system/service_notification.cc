@@ -37,7 +37,6 @@ UniqueFd TakeStoredDescriptor() {
   const char* pid = std::getenv(kPidVariable);
   const bool is_passed = pid != nullptr && pid == std::to_string(getpid()) &&
                          fcntl(kFirstPassedFd, F_SETFD, FD_CLOEXEC) == 0;
-  for (const char* name : {kPidVariable, kCountVariable, "LISTEN_FDNAMES"}) unsetenv(name);
   return UniqueFd(is_passed ? kFirstPassedFd : -1);
 }
 

@@ -16,7 +16,7 @@ void NotifyServiceReady();
 
 // Asks the service manager to keep `fd` for the next run of the service. It ignores a duplicate.
 void StoreDescriptor(int fd);
-// Returns the descriptor that the manager has kept, if any. Call it before any thread starts.
+// Returns the descriptor that the manager has kept, if any. Call it only once.
 UniqueFd TakeStoredDescriptor();
 // The manager's side, in the child that then executes the service. Replaces descriptor 3.
 void PassStoredDescriptor(int fd);

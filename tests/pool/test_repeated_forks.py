@@ -104,8 +104,7 @@ def test_forks_get_the_warm_hosts_and_rewrite_no_image_listing(create_pool):
         pool.run_command("drain", host)
     warm_hosts = run_fork(pool, parent)
     for host in first_hosts:
-        pool.inject_fault(host, "kill")
-        pool.inject_fault(host, "restart")
+        pool.inject_fault(host, "reboot")
         pool.run_command("drain", host, "--cancel")
     wait_until(lambda: all(host["state"] == "ready" for host in pool.read_json("hosts")))
     wait_until(lambda: list_warm_hosts(pool) == warm_hosts)

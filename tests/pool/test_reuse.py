@@ -47,6 +47,19 @@ def test_clone_that_exits_right_after_delivery_leaves_its_host_warm(create_pool)
     assert paging["reused_bytes"] >= 0.95 * (IMAGE_MIB << 20)
 
 
+def test_image_outlives_every_daemon_but_no_reboot(create_pool):
+    pool = create_pool(2, settings={"standby": False})
+    finish_fork(ScriptedFork(pool, 1, image_mib=IMAGE_MIB))
+    for faults in (["restart"], ["kill-daemon", "restart"], ["kill", "restart"]):
+        for fault in faults:
+            pool.inject_fault("all", fault)
+        paging = finish_fork(ScriptedFork(pool, 1, image_mib=IMAGE_MIB))
+        assert paging["received_bytes"] < 0.01 * (IMAGE_MIB << 20), faults
+    assert not (pool.get_data_directory("host1") / "image-cache").exists()
+    pool.inject_fault("host1", "reboot")
+    assert finish_fork(ScriptedFork(pool, 1, image_mib=IMAGE_MIB))["reused_bytes"] == 0
+
+
 def test_running_clone_gets_huge_pages_of_an_image_that_it_cannot_change(create_pool):
     pool = create_pool(2)
     fork = ScriptedFork(pool, 1, image_mib=IMAGE_MIB)
