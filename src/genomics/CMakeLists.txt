@@ -5,7 +5,7 @@ pkg_check_modules(archive REQUIRED IMPORTED_TARGET GLOBAL libarchive)
 find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib REQUIRED)
 find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
-flockfork_list_sources(read_sources test_sources EXCLUDE alignments encoder mergers profiles sort)
+flockfork_list_sources(read_sources test_sources EXCLUDE alignments encoder mergers profiles)
 # The worker links this library, and must not get the dependencies of ff_checkpoint.
 list(APPEND read_sources ${PROJECT_SOURCE_DIR}/src/checkpoint/files/file_writers.cc)
 flockfork_add_library(reads
@@ -13,7 +13,7 @@ flockfork_add_library(reads
 flockfork_add_fuzzer(task_payload SOURCES reads/task_payload_fuzzer.cc LIBRARIES ff_reads)
 
 flockfork_list_sources(alignment_sources test_sources
-  EXCLUDE compression encoder lanes mergers profiles reads sort)
+  EXCLUDE compression encoder lanes mergers profiles reads)
 flockfork_add_library(alignments SOURCES ${alignment_sources} LIBRARIES ff_map_protocol ff_reads)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS profiles/built_in_profiles.toml)
@@ -32,7 +32,7 @@ flockfork_add_library(genomics
 file(GLOB encoder_sources CONFIGURE_DEPENDS encoder/*.cc)
 add_executable(flockfork-encode ${encoder_sources})
 target_include_directories(flockfork-encode SYSTEM PRIVATE ${HTSLIB_INCLUDE_DIRECTORY})
-target_link_libraries(flockfork-encode PRIVATE ff_alignments ${HTSLIB_LIBRARY})
+target_link_libraries(flockfork-encode PRIVATE absl::flat_hash_map ff_alignments ${HTSLIB_LIBRARY})
 flockfork_install_target(flockfork-encode)
 
 flockfork_add_test(genomics SOURCES ${test_sources} LIBRARIES ff_genomics ZLIB::ZLIB)

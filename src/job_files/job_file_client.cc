@@ -196,6 +196,13 @@ absl::Status JobFileClient::ReadExtents(std::span<const proto::JobFileExtent> ex
   }
   FF_CHECK(destination.empty());
 
+  for (ReadCall& call : calls) {
+    const std::string& host = call.request.hosts(0);
+    if (!options.skipped_hosts.contains(host)) continue;
+    if (options.losses != nullptr) options.losses->unreachable_hosts.insert(host);
+    return absl::DataLossError(absl::StrCat("cannot read the job's files on ", host));
+  }
+
   // Otherwise all readers of a sort would ask the same host at once.
   std::ranges::shuffle(calls, std::minstd_rand(GenerateRandom<uint32_t>()));
   std::atomic<bool> has_failed = false;

@@ -31,7 +31,8 @@ struct JobFileReadOptions {
   // For each request of up to 4 MiB. Within it, the restart of a daemon only delays the read.
   Duration timeout = 10s;
   std::stop_token stop_token;
-  JobFileLosses* losses = nullptr;  // If not null, receives the causes of a DataLoss error.
+  JobFileLosses* losses = nullptr;      // If not null, receives the causes of a DataLoss error.
+  std::set<std::string> skipped_hosts;  // These count as unreachable without a request.
 };
 
 // Reaches one job's files on all hosts through the daemon of this host. Only a process with the

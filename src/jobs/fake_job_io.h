@@ -16,10 +16,9 @@ namespace flockfork {
 class FakeJobIo final : public JobIo, public QueueIo {
  public:
   static constexpr uint64_t kSampleTaskCount = 2;
-  static constexpr uint64_t kRangeTaskCount = 3;
 
   explicit FakeJobIo(const JobControllerOptions& options = {})
-      : controller(options, *this, *this), is_sorted_(options.is_sorted) {}
+      : controller(options, *this, *this) {}
 
   // Runs the events of the next `duration`, or until the job is final.
   void AdvanceTime(Duration duration) {
@@ -70,16 +69,12 @@ class FakeJobIo final : public JobIo, public QueueIo {
     on_received_ = [=, this] { StartOperation("check", on_finish); };
   }
   void CutInput(StatusCallback on_finish) override {
-    StartTasks(task_count, /*closes_tasks=*/!is_sorted_);
+    StartTasks(task_count, /*closes_tasks=*/true);
     on_submitted_ = [=, this] { StartOperation("cut", on_finish); };
   }
   void CollectOutputs(StatusCallback on_finish) override {
     on_received_ = [=, this] { StartOperation("collect", on_finish); };
     if (ends_collection_early) std::exchange(on_received_, nullptr)();
-  }
-  void SortOutput(StatusCallback on_finish) override {
-    StartTasks(kRangeTaskCount, /*closes_tasks=*/true);
-    on_received_ = [=, this] { StartOperation("sort", on_finish); };
   }
   void FinishMerge(JobCallback<absl::StatusOr<bool>> on_finish) override {
     StartQuery<bool>("merge", waits_for_fork, on_finish);
@@ -239,7 +234,6 @@ class FakeJobIo final : public JobIo, public QueueIo {
     return true;
   }
 
-  const bool is_sorted_;
   std::multimap<TimePoint, Event> events_;
   std::shared_ptr<Queue> queue_;
   int daemon_incarnation_ = 0;

@@ -38,7 +38,6 @@ bool JobController::IsPhaseComplete(TimePoint now) const {
 
 JobPhase JobController::SelectNextPhase() const {
   if (phase_ == JobPhase::kForking && !program_.needs_split_check) return JobPhase::kRunningTasks;
-  if (phase_ == JobPhase::kRunningTasks && !options_.is_sorted) return JobPhase::kFinishingMerge;
   return static_cast<JobPhase>(static_cast<int>(phase_) + 1);
 }
 
@@ -69,8 +68,6 @@ void JobController::EnterPhase(JobPhase phase, TimePoint now) {
     case JobPhase::kRunningTasks:
       io_.CutInput(AddOperation());
       return io_.CollectOutputs(AddOperation());
-    case JobPhase::kSorting:
-      return io_.SortOutput(AddOperation());
     case JobPhase::kFinishingMerge:
       return io_.FinishMerge([this, on_finish = AddOperation()](const auto& waits_for_fork,
                                                                 TimePoint time) {

@@ -19,7 +19,6 @@ enum class JobPhase {
   kForking,
   kCheckingSplit,
   kRunningTasks,
-  kSorting,
   kFinishingMerge,
   kAwaitingCloneRecords,  // For the report.
   kFinishingProgram,
@@ -32,7 +31,6 @@ enum class JobPhase {
 };
 
 struct JobControllerOptions {
-  bool is_sorted = false;
   Duration queue_timeout{};  // As for QueueController.
 };
 
@@ -41,7 +39,7 @@ struct JobControllerOptions {
 class JobController {
  public:
   JobController(const JobControllerOptions& options, JobIo& io, QueueIo& queue_io)
-      : options_(options), io_(io), queue_(queue_io, options.queue_timeout) {}
+      : io_(io), queue_(queue_io, options.queue_timeout) {}
 
   // Starts the operations that are due, and returns the time of the next. Call it at that time, and
   // after each event. `now` must never decrease.
@@ -69,7 +67,6 @@ class JobController {
   void DeferOutcome();
   void ConfirmOutputs(TimePoint now);
 
-  const JobControllerOptions options_;
   JobIo& io_;
   QueueController queue_;
   ProgramTraits program_;

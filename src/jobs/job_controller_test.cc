@@ -20,7 +20,7 @@ TEST(JobControllerTest, CommitsAfterTheProgramAndConfirmsAfterTheCommit) {
 }
 
 TEST(JobControllerTest, CutsNoInputUntilTheSplitCheckHasPassed) {
-  FakeJobIo io({.is_sorted = true});
+  FakeJobIo io;
   io.program.needs_split_check = true;
   io.blocked_operations = {"check"};
   io.AdvanceTime(1min);
@@ -28,13 +28,13 @@ TEST(JobControllerTest, CutsNoInputUntilTheSplitCheckHasPassed) {
   io.blocked_operations.clear();
   io.AdvanceTime(1s);
   EXPECT_EQ(io.controller.GetPhase(), JobPhase::kSucceeded);
-  EXPECT_THAT(io.accepted_task_ids, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
+  EXPECT_THAT(io.accepted_task_ids, ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 TEST(JobControllerTest, ErrorOfAnyStepAbortsWithoutAConfirmation) {
   for (const std::string name : {"prepare", "open", "fork", "watch", "attach", "check", "send",
-                                 "cut", "collect", "sort", "merge", "finish", "commit"}) {
-    FakeJobIo io({.is_sorted = true});
+                                 "cut", "collect", "merge", "finish", "commit"}) {
+    FakeJobIo io;
     io.program.needs_split_check = true;
     io.errors[name] = absl::UnknownError(name);
     io.AdvanceTime(1s);

@@ -16,7 +16,7 @@ constexpr uint64_t kFaultPeriodMs = 20'000;
 // Uses only the generator's raw values, since distributions differ between standard libraries.
 class JobHistory {
  public:
-  explicit JobHistory(uint32_t seed) : generator_(seed), io_({.is_sorted = DrawNumber(2) == 0}) {
+  explicit JobHistory(uint32_t seed) : generator_(seed) {
     io_.program = {.needs_split_check = DrawNumber(2) == 0, .is_resident = DrawNumber(2) == 0};
     io_.waits_for_fork = DrawNumber(4) == 0;
     io_.task_count = 1 + DrawNumber(20);
@@ -37,8 +37,8 @@ class JobHistory {
 
   void ScheduleErrors() {
     static constexpr std::array kNames = {
-        "prepare", "program", "open", "inspect", "fork",   "attach", "send",    "close", "check",
-        "cut",     "collect", "sort", "merge",   "finish", "commit", "confirm", "abort"};
+        "prepare", "program", "open",    "inspect", "fork",   "attach", "send",    "close",
+        "check",   "cut",     "collect", "merge",   "finish", "commit", "confirm", "abort"};
     for (uint64_t count = DrawNumber(3); count > 0; --count) {
       const char* const name = kNames[DrawNumber(kNames.size())];
       const Duration delay = DrawDuration(kFaultPeriodMs);
@@ -77,8 +77,7 @@ class JobHistory {
   void CheckSuccess() const {
     ASSERT_FALSE(is_failure_expected_);
     ASSERT_EQ(io_.accepted_task_ids.size(),
-              io_.task_count + io_.CountOperations("check") * FakeJobIo::kSampleTaskCount +
-                  io_.CountOperations("sort") * FakeJobIo::kRangeTaskCount);
+              io_.task_count + io_.CountOperations("check") * FakeJobIo::kSampleTaskCount);
     ASSERT_FALSE(io_.controller.GetQueue().GetLedger().HasPendingTask());
     ASSERT_EQ(io_.CountOperations("commit"), 1);
     ASSERT_EQ(io_.CountOperations("abort"), 0);

@@ -75,8 +75,8 @@ class JobIo {
 
   virtual void CheckSplit(StatusCallback on_finish) = 0;
   virtual void CutInput(StatusCallback on_finish) = 0;
+  // Finishes once the output has all records, and the tasks are closed.
   virtual void CollectOutputs(StatusCallback on_finish) = 0;
-  virtual void SortOutput(StatusCallback on_finish) = 0;
 
   // Completes the files that a wrapper script can read. Gives whether the program can only exit
   // after the fork has ended.

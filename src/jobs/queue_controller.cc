@@ -42,7 +42,7 @@ void QueueController::OpenQueue() {
   io_.OpenQueue([this](const QueueResult& result, TimePoint now) {
     if (is_stopped_) return;
     if (result.is_lost || result.has_timed_out) {
-      was_daemon_down_ = true;
+      has_temporary_error_ = true;
       daemon_down_time_ = now;
     }
     if (!result.status.ok()) return RetryAttempt(result.status, now);
@@ -63,6 +63,8 @@ void QueueController::CheckPreviousFork() {
 void QueueController::ForkProgram() {
   const auto on_finish = [this](const absl::StatusOr<std::string>& fork_id, TimePoint now) {
     if (is_stopped_) return;  // The fork ends with its queue.
+    // The host of a stored image can be lost during the call, and another has a replica.
+    has_temporary_error_ |= absl::IsUnavailable(fork_id.status());
     if (!fork_id.ok()) return RetryAttempt(fork_id.status(), now);
     fork_id_ = *fork_id;
     WatchFork();
@@ -84,7 +86,7 @@ void QueueController::AttachFork() {
 void QueueController::RetryAttempt(const absl::Status& error, TimePoint now) {
   io_.DropQueue(/*was_lost=*/false);
   // A daemon that has just started can still refuse a fork.
-  TimePoint deadline = was_daemon_down_ ? first_attempt_time_ + kForkRecoveryTimeout : now;
+  TimePoint deadline = has_temporary_error_ ? first_attempt_time_ + kForkRecoveryTimeout : now;
   if (has_started_) {
     deadline = daemon_down_time_ + kForkRecoveryTimeout;
     if (queue_timeout_ > 0s) {

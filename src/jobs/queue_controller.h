@@ -74,7 +74,7 @@ class QueueController {
   TimePoint attempt_time_ = TimePoint::max();  // Of the next one.
   TimePoint first_attempt_time_;
   TimePoint daemon_down_time_;
-  bool was_daemon_down_ = false;
+  bool has_temporary_error_ = false;
 
   // The current queue and fork.
   uint64_t generation_ = 0;

@@ -89,6 +89,15 @@ TEST(QueueControllerTest, FirstForkIsRepeatedIfTheDaemonWasDown) {
   EXPECT_EQ(io.controller.GetPhase(), JobPhase::kSucceeded);
 }
 
+TEST(QueueControllerTest, FirstForkIsRepeatedIfTheParentIsUnavailable) {
+  FakeJobIo io;
+  io.errors["fork"] = absl::UnavailableError("host lost");
+  io.AdvanceTime(5s);
+  io.errors.clear();
+  io.AdvanceTime(1s);
+  EXPECT_EQ(io.controller.GetPhase(), JobPhase::kSucceeded);
+}
+
 TEST(QueueControllerTest, JobWithoutAForkWaitsOnlyForTheRecoveryTimeout) {
   FakeJobIo io;
   io.StopDaemon();

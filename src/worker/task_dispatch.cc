@@ -1,30 +1,74 @@
 #include "worker/task_dispatch.h"
 
+#include "base/random.h"
 #include "genomics/reads/task_payload.h"
+#include "guest/cluster_handle.h"
 #include "guest/malloc_ptr.h"
-#include "worker/sort/range_task.h"
+#include "job_files/job_file_lease.h"
+#include "job_output/result_log.h"
+#include "worker/output_tasks.h"
 #include "worker/task_runner.h"
 
 namespace flockfork {
 namespace {
 
+// Each holds a part in memory.
+constexpr int kMaxHungWriteCount = 2;
+
+uint64_t GetWorkerId() {
+  static const uint64_t worker_id = GenerateRandom<uint64_t>() | 1;
+  return worker_id;
+}
+
+absl::StatusOr<std::string> ExecuteOutputTask(const TaskContext& context,
+                                              const proto::TaskInput& input) {
+  static std::atomic<int> hung_write_count = 0;
+  if (input.has_write() && hung_write_count >= kMaxHungWriteCount) {
+    proto::TaskSummary summary;
+    summary.mutable_failure()->set_message("earlier writes of this host have not returned");
+    return summary.SerializeAsString();
+  }
+  const auto run_task = [input](const StorageAccess& access) -> absl::StatusOr<std::string> {
+    FF_ASSIGN_OR_RETURN(proto::TaskSummary summary, RunOutputTask(input, access));
+    summary.set_worker_id(GetWorkerId());
+    return summary.SerializeAsString();
+  };
+  return context.RunUntilRedundant(run_task, input.has_write() ? &hung_write_count : nullptr);
+}
+
 // Returns the task's output.
 absl::StatusOr<std::string> ExecuteTask(const TaskContext& context, proto::TaskInput& input) {
-  if (input.encoding().sort_step() != proto::EncodingRequest::NO_SORT) {
-    FF_RETURN_IF_ERROR(ExitIfExcluded(context.cluster, input.encoding()));
+  if (input.has_partition() || input.has_merge() || input.has_write()) {
+    return ExecuteOutputTask(context, input);
   }
-  if (input.has_range()) return RunRangeTask(context, input);
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskReads(input));
   input.mutable_gzip_data()->DeleteSubrange(0, input.gzip_data_size());  // Clear frees nothing.
   return RunAlignTask(context, input, std::move(texts));
 }
 
-absl::Status CompleteTask(const TaskContext& context, const ff_task& task) {
+bool HasFailed(const proto::TaskInput& input, const std::string& output) {
+  proto::TaskSummary summary;
+  return input.output_request_case() != proto::TaskInput::OUTPUT_REQUEST_NOT_SET &&
+         summary.ParseFromString(output) && summary.has_failure();
+}
+
+absl::Status CompleteTask(TaskContext context, const ff_task& task) {
   guest::MallocPtr<char> payload(static_cast<char*>(task.data));
   proto::TaskInput input;
   FF_RETURN_IF_ERROR(ParseTaskPayload({payload.get(), task.size}, input));
   payload.reset();
+  const proto::JobSettings& job = input.job();
+  // The clone is not restarted, and its tasks go to the others.
+  if (std::ranges::count(job.excluded_worker_ids(), GetWorkerId()) > 0) _exit(EXIT_SUCCESS);
+  // The controller renews a host's files only after its first result.
+  static const auto* const lease =
+      new JobFileLease({guest::GetLocalSocketPath(), job.file_token()});
+  context.access = {job.credentials(), lease->GetClient()};
+  context.worker_id = GetWorkerId();
   FF_ASSIGN_OR_RETURN(const std::string output, ExecuteTask(context, input));
+  if (!job.result_key().empty() && !context.IsRedundant() && !HasFailed(input, output)) {
+    AppendToResultLog(lease->GetClient(), job.result_key(), output);
+  }
   const int error = ff_complete_task(context.cluster, task.id, output.data(), output.size());
   return error == 0 ? absl::OkStatus() : absl::UnknownError(ff_get_last_error());
 }

@@ -1,6 +1,7 @@
 #include "worker/task_runner.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/synchronization/mutex.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -14,6 +15,7 @@
 #include "base/time.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/alignments/sort_format.h"
 #include "genomics/alignments/tagged_reads.h"
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
@@ -25,9 +27,9 @@
 #include "system/procfs.h"
 #include "worker/file_collection.h"
 #include "worker/input_pipe.h"
+#include "worker/output_tasks.h"
 #include "worker/read_file_check.h"
-#include "worker/sort/range_task.h"
-#include "worker/sort/run_exchange.h"
+#include "worker/summary_builder.h"
 
 namespace flockfork {
 namespace {
@@ -57,6 +59,16 @@ FileMode GetFileMode(const proto::TaskInput& input) {
   return input.file_mode() == proto::TaskInput::MERGE ? FileMode::kMerge : FileMode::kForbid;
 }
 
+// A worker serves one job, so it reads this text once.
+absl::StatusOr<std::string> LoadParentOutput(const proto::JobSettings& job,
+                                             const JobFileClient& client) {
+  static absl::Mutex mutex(absl::kConstInit);
+  static auto* const text = new absl::StatusOr<std::string>;
+  const absl::MutexLock lock(&mutex);
+  if (!text->ok()) *text = LoadBytes(job.parent_output(), client, {.timeout = 1min});
+  return *text;
+}
+
 // One run of the program. The destructor kills its process.
 class TaskExecution {
  public:
@@ -66,9 +78,10 @@ class TaskExecution {
                                          const proto::TaskInput& input) {
     file_mode_ = GetFileMode(input);
     texts_ = std::move(texts);
+    if (input.has_align()) summary_.emplace(input);
     FF_RETURN_IF_ERROR(StartProcess(file_mode_));
     if (input.has_encoding()) {
-      FF_RETURN_IF_ERROR(StartEncoderProcess(input.encoding()));
+      FF_RETURN_IF_ERROR(StartEncoderProcess(input));
     } else {
       TakeTaggedReads(texts_);  // Of a sample for the split check.
     }
@@ -88,12 +101,23 @@ class TaskExecution {
     std::ranges::move(read_files, std::back_inserter(output_.files));
     output_.log_tail = log_tail_;
     output_.has_second_pass = CountPasses(0) > 1;
-    const std::string_view output = encoder_.FinishOutput(std::move(output_));
-    FF_RETURN_IF_ERROR(CheckOutputSize(output.size()));
-    return std::string(output);
+    FF_ASSIGN_OR_RETURN(const proto::EncodingSummary encoding, encoder_process_.ReadSummary());
+    const std::string_view details = encoder_.FinishOutput(std::move(output_));
+    FF_RETURN_IF_ERROR(
+        CheckOutputSize(details.size() + (summary_ ? summary_->GetStoredBytes() : 0)));
+    if (!summary_.has_value()) return std::string(details);
+    proto::TaskSummary summary = summary_->FinishSummary(encoding);
+    summary.set_worker_id(context_.worker_id);
+    *summary.mutable_details() = EncodeBytes(details, /*should_compress=*/false);
+    StoreLargeFields(summary, *context_.access.job_files, std::move(run_file_));
+    return summary.SerializeAsString();
   }
 
  private:
+  size_t GetEncodedBytes() const {
+    return summary_.has_value() ? summary_->GetStoredBytes() : encoder_.GetEncodedBytes();
+  }
+
   absl::Status StartProcess(FileMode file_mode) {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
@@ -114,16 +138,19 @@ class TaskExecution {
   }
 
   // From here on, stdout_ is the output of the encoder.
-  absl::Status StartEncoderProcess(const EncodingRequest& request) {
-    int run_file_fd = -1;
+  absl::Status StartEncoderProcess(const proto::TaskInput& input) {
+    const JobFileClient& client = *context_.access.job_files;
+    EncodingRequest request = input.encoding();
+    FF_ASSIGN_OR_RETURN(*request.mutable_parent_output(), LoadParentOutput(input.job(), client));
     if (request.sort_step() == EncodingRequest::WRITE_RUNS) {
-      FF_ASSIGN_OR_RETURN(const RunExchange* const exchange,
-                          RunExchange::GetInstance(context_.cluster));
-      run_file_fd = exchange->GetRunFileFd();
+      absl::StatusOr<JobFile> file = client.CreateFile();
+      FF_RETURN_IF_ERROR(AddContext(file.status(), kRunFileError));
+      run_file_ = *std::move(file);
+      request.set_min_free_disk_bytes(run_file_->min_free_disk_bytes);
     }
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     return encoder_process_.StartEncoder(request, std::exchange(stdout_, std::move(pipe.read_end)),
-                                         pipe.write_end.Get(), run_file_fd,
+                                         pipe.write_end.Get(), run_file_ ? run_file_->fd.Get() : -1,
                                          TakeTaggedReads(texts_));
   }
 
@@ -198,8 +225,9 @@ class TaskExecution {
       // After the end of its input, the encoder's error can result from a crash of the program.
       return encoder_process_.IsInputOpen() ? encoder_process_.WaitForExit() : absl::OkStatus();
     }
-    encoder_.AppendText(std::string_view(buffer_.data(), byte_count));
-    return CheckOutputSize(encoder_.GetEncodedBytes());
+    const std::string_view bytes(buffer_.data(), byte_count);
+    summary_.has_value() ? summary_->AppendBytes(bytes) : encoder_.AppendText(bytes);
+    return CheckOutputSize(GetEncodedBytes());
   }
 
   absl::Status CollectExitStatus() {
@@ -211,8 +239,7 @@ class TaskExecution {
       return absl::OkStatus();
     }
     return ReceiveFileChanges(process.Get(), file_mode_ == FileMode::kCollect,
-                              task_protocol::kMaxPayloadBytes - encoder_.GetEncodedBytes(),
-                              output_);
+                              task_protocol::kMaxPayloadBytes - GetEncodedBytes(), output_);
   }
 
   void CopyLogText() {
@@ -267,6 +294,8 @@ class TaskExecution {
 
   const TaskContext& context_;
   TaskOutputEncoder encoder_;
+  std::optional<SummaryBuilder> summary_;  // Gets the text instead of encoder_, except in a sample.
+  std::optional<JobFile> run_file_;
   std::vector<std::string> texts_;
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
   FileMode file_mode_{};

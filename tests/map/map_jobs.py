@@ -194,3 +194,9 @@ class MapJob:
     def assert_no_output_remains(self) -> None:
         assert not self.output_path.exists()
         assert not list(self.directory.glob(".flockfork-map-*"))
+
+
+def list_job_files(pool: LocalPool) -> list[Path]:
+    """Returns the files that all jobs have in the hosts' data directories."""
+    directories = [Path(pool.get_data_directory(row["host"])) for row in pool.read_json("hosts")]
+    return [path for directory in directories for path in directory.glob("job-files/*/*")]

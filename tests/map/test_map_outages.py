@@ -48,7 +48,7 @@ def test_resident_job_keeps_its_clones_until_the_commit(shared_pool, tmp_path):
         earlier_fork_ids = {row["fork_id"] for row in shared_pool.read_json("forks")}
         arguments = MapJob(tmp_path, [], READS, 1).format_arguments(f"--parent={tmp_path.name}")
         process = shared_pool.start_command(*arguments, cwd=tmp_path)
-        wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
+        wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-*/data*")))
         time.sleep(6)  # The clones of another job end after 5 s.
         (fork_id,) = {row["fork_id"] for row in shared_pool.read_json("forks")} - earlier_fork_ids
         phase = shared_pool.read_json("inspect", fork_id)["phase"]

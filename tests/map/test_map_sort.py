@@ -1,6 +1,5 @@
 """`flockfork map --sort`, compared with `samtools sort` and `samtools index`."""
 
-import contextlib
 import fcntl
 import functools
 import gzip
@@ -8,13 +7,13 @@ import os
 import random
 import subprocess
 import termios
-from pathlib import Path
 
 import map_jobs
 import pytest
 from local_pool import wait_until
-from map_jobs import CLONE_COUNT, MapJob, get_aligner_command
+from map_jobs import CLONE_COUNT, MapJob, get_aligner_command, list_job_files
 
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 REFERENCE_LENGTH = 3_000_000
 REGIONS = ["a", "b:1-1", "b:500000-500000", "b:16384-16385", "a:700000-900000", "b:2900000", "*"]
 # Writes the SAM record that each read's header describes, with a tag of padding_bytes.
@@ -197,24 +196,8 @@ def test_merge_needs_no_etcd_quorum(create_pool, tmp_path):
     assert_equals_samtools(job)
 
 
-def test_temporary_files_leave_min_free_disk_mib_free(create_pool, tmp_path):
-    # The hosts' data directories, which are sparse, have that much space, and /dev/shm has not.
-    min_free_mib = 1_000_000
-    settings = {"min_free_disk_mib": min_free_mib}
-    pool = create_pool(CLONE_COUNT + 1, disk_mib=1 << 20, settings=settings)
-    large_directory = f"/proc/{pool.get_daemon_pid('host0')}/root{pool.get_data_directory('host0')}"
-    job = create_job(tmp_path, read_count=100)
-    job.command = ["env", "TMPDIR=/dev/shm", *job.command]
-    for host, directory in (("this host", "/dev/shm"), ("a clone's host", large_directory)):
-        process = start_sort(pool, job, temporary_directory=directory)
-        stderr = wait_for_exit(process, expected_status=1)
-        assert f"/var/tmp on {host}: no space" in stderr
-        assert f"min_free_disk_mib is {min_free_mib}" in stderr
-        job.assert_no_output_remains()
-
-
 def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):
-    """The long reads exceed the 192 MiB of inputs that the command retains for one clone."""
+    """The long reads exceed the bases that one clone can have in unfinished tasks."""
     pool = create_pool(3)
     job = create_job(tmp_path, padding_bytes=2048)
     records = job.mates[0]
@@ -282,21 +265,21 @@ def test_stream_of_unknown_random_program_survives_loss_of_a_host(create_pool, t
     assert len(names) == len(set(names)) == len(job.mates[0])
 
 
-def open_run_file(job):
-    """Returns a descriptor of the file in which the job's only clone has its runs, or None."""
-    for path in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            for link in (path / "fd").iterdir():
-                is_spool = os.readlink(link).startswith(f"{job.directory}/clone_disk/")
-                if is_spool and link.stat().st_size > 100_000:
-                    return os.open(link, os.O_RDWR)
+def open_run_file(pool):
+    """Returns a descriptor of the job file with the first task's run, or None."""
+    paths = [path for path in list_job_files(pool) if path.stat().st_size > 0]
+    run_paths = [path for path in paths if ZSTD_MAGIC in path.read_bytes()]
+    if len(run_paths) < 4:
+        return None
+    for path in run_paths:
+        frames = ZSTD_MAGIC + path.read_bytes().partition(ZSTD_MAGIC)[2]
+        if b"read0-" in subprocess.run(["zstdcat"], input=frames, capture_output=True).stdout:
+            return os.open(path, os.O_RDWR)
     return None
 
 
 def sort_with_corrupt_run(pool, job, corrupt_run_file):
     """Calls `corrupt_run_file` with the first run's frame offset, before the input has ended."""
-    (job.directory / "clone_disk").mkdir()
-    job.command = ["env", f"TMPDIR={job.directory}/clone_disk", *job.command]
     job.clone_count = 1
     input_path = job.directory / "reads1"
     input_path.unlink()
@@ -304,38 +287,37 @@ def sort_with_corrupt_run(pool, job, corrupt_run_file):
     process = start_sort(pool, job, "--allow-split-dependence")
     with input_path.open("w") as stream:
         print(*job.mates[0], sep="", file=stream, flush=True)
-        fd = wait_until(lambda: open_run_file(job), timeout_seconds=180)
-        corrupt_run_file(fd, os.pread(fd, 100_000, 0).index(b"\x28\xb5\x2f\xfd"))
+        fd = wait_until(lambda: open_run_file(pool), timeout_seconds=180)
+        corrupt_run_file(fd, os.pread(fd, 100_000, 0).index(ZSTD_MAGIC))
         os.close(fd)
     wait_for_exit(process)
     assert job.read_report()["sort"]["recomputed_task_count"] > 0
 
 
 @pytest.mark.parametrize("part", ["table", "frame"])
-def test_corrupt_run_is_recomputed(shared_pool, tmp_path, part):
+def test_corrupt_run_is_recomputed(create_pool, tmp_path, part):
     def overwrite_part(fd, frame_offset):
-        file_header_bytes = 16
         if part == "table":
-            os.pwrite(fd, bytes(frame_offset - file_header_bytes), file_header_bytes)
+            os.pwrite(fd, bytes(frame_offset), 0)
         else:
             os.pwrite(fd, bytes([os.pread(fd, 1, frame_offset + 99)[0] ^ 1]), frame_offset + 99)
 
     job = create_job(tmp_path)
-    sort_with_corrupt_run(shared_pool, job, overwrite_part)
+    sort_with_corrupt_run(create_pool(2), job, overwrite_part)
     assert_equals_samtools(job, ["*"])
 
 
-def test_output_file_is_written_again_after_different_alignments(shared_pool, tmp_path):
+def test_output_file_is_written_again_after_different_alignments(create_pool, tmp_path):
     def change_alignments_and_corrupt_last_block(fd, frame_offset):
         (tmp_path / "shift").write_text("1\n")
-        # Only a late range reads the last entry of the first run's block table.
-        os.pwrite(fd, bytes(8), frame_offset - 8)
+        # Only a late range reads the last frame of the first run.
+        os.pwrite(fd, bytes(8), os.fstat(fd).st_size - 8)
 
     job = create_job(tmp_path, padding_bytes=2048)
     # Only the first task is affected, which has finished before the change.
     rule = f'/^>read0-/ && !system("test -e {tmp_path}/shift") {{ $0 = $1 " 0 b 1 9M" }}'
     job.command[-2] = rule + ALIGNER_SCRIPT
-    sort_with_corrupt_run(shared_pool, job, change_alignments_and_corrupt_last_block)
+    sort_with_corrupt_run(create_pool(2), job, change_alignments_and_corrupt_last_block)
     assert_equals_samtools(job, ["b:1-1"])
 
 

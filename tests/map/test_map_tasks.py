@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import pytest
-from local_pool import wait_until
 from map_jobs import ALIGNERS, CLONE_COUNT, MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
@@ -250,11 +249,11 @@ def test_shared_file_that_tasks_open_must_not_change(shared_pool, tmp_path, stat
     job = create_job(tmp_path, statement)
     script = "mkdir old new; echo >old/data; echo new >new/data; ln -s old index"
     subprocess.run(script, shell=True, cwd=tmp_path, check=True)
-    arguments = ("--clones=1", "--input=-", "--output=output", "--fork-timeout-ms=60000")
+    arguments = ("--clones=1", "--input=-", "--output=-", "--fork-timeout-ms=60000")
     process = shared_pool.start_command("map", *arguments, "--", *job.command, cwd=tmp_path)
     process.stdin.write(READ_TEXT * 40)
     process.stdin.flush()
-    wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-map-*")))
+    assert process.stdout.readline()
     subprocess.run(["ln", "-sfn", "new", tmp_path / "index"], check=True)
     _, stderr = process.communicate(READ_TEXT, timeout=120)
     assert process.returncode == 1 and "has changed during the job" in stderr

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "genomics/alignments/output_encoding.h"
+#include "genomics/alignments/encoder_process.h"
 
 namespace flockfork {
 

@@ -26,6 +26,12 @@ std::vector<std::string>& GetEncoderCommand() {
   return *command;
 }
 
+absl::StatusOr<std::string> ReadMemoryFile(const UniqueFd& file) {
+  std::string bytes(std::max<off_t>(lseek(file.Get(), 0, SEEK_END), 0), '\0');
+  FF_RETURN_IF_ERROR(ReadFullyAt(file.Get(), 0, std::as_writable_bytes(std::span(bytes))).status());
+  return bytes;
+}
+
 }  // namespace
 
 void SetEncoderCommand(std::vector<std::string> command) {
@@ -44,8 +50,10 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
   extracted_files_.Reset(memfd_create("extracted-files", MFD_CLOEXEC));
+  summary_.Reset(memfd_create("encoding-summary", MFD_CLOEXEC));
   const UniqueFd request_file(memfd_create("encoding-request", MFD_CLOEXEC));
-  if (!error_file_.IsValid() || !extracted_files_.IsValid() || !request_file.IsValid())
+  if (!error_file_.IsValid() || !extracted_files_.IsValid() || !summary_.IsValid() ||
+      !request_file.IsValid())
     return MakeErrnoError("memfd_create failed");
   if (!request.SerializeToFileDescriptor(request_file.Get()) ||
       lseek(request_file.Get(), 0, SEEK_SET) != 0) {
@@ -66,9 +74,11 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   // Copies, since the previous actions can replace the originals.
   const UniqueFd extracted_files(fcntl(extracted_files_.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
   const UniqueFd reads(fcntl(reads_file.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
+  const UniqueFd summary(fcntl(summary_.Get(), F_DUPFD_CLOEXEC, kRunFileFd));
   const UniqueFd run_file(fcntl(run_file_fd, F_DUPFD_CLOEXEC, kRunFileFd));
   posix_spawn_file_actions_adddup2(&actions, extracted_files.Get(), kExtractedFilesFd);
   posix_spawn_file_actions_adddup2(&actions, reads.Get(), kTaggedReadsFd);
+  posix_spawn_file_actions_adddup2(&actions, summary.Get(), kSummaryFd);
   if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
   posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
   std::vector<char*> arguments(command.size() + 1);
@@ -106,12 +116,40 @@ absl::Status EncoderProcess::WaitForExit() {
 }
 
 absl::StatusOr<std::vector<TaskFile>> EncoderProcess::ReadExtractedFiles() const {
-  if (lseek(extracted_files_.Get(), 0, SEEK_END) <= 0) return std::vector<TaskFile>();
-  FF_ASSIGN_OR_RETURN(
-      const std::string bytes,
-      ReadTextFile(absl::StrCat("/proc/thread-self/fd/", extracted_files_.Get()), SSIZE_MAX));
+  FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemoryFile(extracted_files_));
+  if (bytes.empty()) return std::vector<TaskFile>();
   FF_ASSIGN_OR_RETURN(TaskOutput output, ParseTaskOutput(bytes));
   return std::move(output.files);
+}
+
+absl::StatusOr<proto::EncodingSummary> EncoderProcess::ReadSummary() const {
+  FF_ASSIGN_OR_RETURN(const std::string bytes, ReadMemoryFile(summary_));
+  if (proto::EncodingSummary summary; summary.ParseFromString(bytes)) return summary;
+  return absl::UnknownError("the summary of flockfork-encode is invalid");
+}
+
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text,
+                                       proto::EncodingSummary* summary) {
+  UniqueFd input(memfd_create("encoder-input", MFD_CLOEXEC));
+  if (!input.IsValid()) return MakeErrnoError("memfd_create failed");
+  FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(text))));
+  return RunEncoder(request, std::move(input), summary);
+}
+
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input,
+                                       proto::EncodingSummary* summary) {
+  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
+  if (!output.IsValid()) return MakeErrnoError("memfd_create failed");
+  EncoderProcess process;
+  FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(input), output.Get()));
+  process.CloseInput();
+  FF_RETURN_IF_ERROR(process.WaitForExit());
+  if (summary != nullptr) {
+    FF_ASSIGN_OR_RETURN(*summary, process.ReadSummary());
+  }
+  FF_ASSIGN_OR_RETURN(std::string bytes, ReadMemoryFile(output));
+  if (request.format() != EncodingRequest::TEXT) bytes.resize(bytes.size() - kBgzfEndMarker.size());
+  return bytes;
 }
 
 }  // namespace flockfork

@@ -37,7 +37,8 @@ class EncoderProcess {
   // Succeeds if no encoder was started.
   absl::Status WaitForExit();
 
-  // Call it after WaitForExit.
+  // Call these after WaitForExit.
+  absl::StatusOr<proto::EncodingSummary> ReadSummary() const;
   absl::StatusOr<std::vector<TaskFile>> ReadExtractedFiles() const;
 
  private:
@@ -45,6 +46,13 @@ class EncoderProcess {
   UniqueFd input_;
   UniqueFd error_file_;
   UniqueFd extracted_files_;
+  UniqueFd summary_;
 };
+
+// Runs the encoder on this host for `request`, and returns its output without a BGZF end marker.
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text,
+                                       proto::EncodingSummary* summary = nullptr);
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input,
+                                       proto::EncodingSummary* summary = nullptr);
 
 }  // namespace flockfork

@@ -1,6 +1,9 @@
 // What the command asks the program flockfork-encode to do with the output of one task.
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include "proto/map_task.pb.h"
 
 namespace flockfork {
@@ -11,13 +14,24 @@ inline constexpr int kEncodingRequestFd = 3;
 inline constexpr int kExtractedFilesFd = 4;
 // It reads the result of TakeTaggedReads from this one.
 inline constexpr int kTaggedReadsFd = 5;
+// It writes the EncodingSummary to this one.
+inline constexpr int kSummaryFd = 6;
 // In the sort step WRITE_RUNS, it appends the runs to this one.
-inline constexpr int kRunFileFd = 6;
+inline constexpr int kRunFileFd = 7;
+
+// The empty block that ends a BGZF file.
+inline constexpr std::string_view kBgzfEndMarker(
+    "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0", 28);
 
 using proto::EncodingRequest;
 using OutputFormat = EncodingRequest::Format;
 using SortStep = EncodingRequest::SortStep;
 using MateSelection = EncodingRequest::MateSelection;
+
+inline std::optional<uint64_t> GetHeaderLineCount(const EncodingRequest& request) {
+  return request.has_header_line_count() ? std::optional(request.header_line_count())
+                                         : std::nullopt;
+}
 
 // Returns whether the text is parsed as SAM.
 inline bool IsSamRequest(const EncodingRequest& request) {

@@ -1,32 +1,14 @@
 #include "genomics/alignments/output_encoding.h"
 
 #include <absl/strings/ascii.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 
-#include "base/file_io.h"
-#include "base/text_file.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/sort_format.h"
 #include "genomics/alignments/task_header.h"
-#include "protocol/map/message_trailer.h"
-#include "protocol/map/task_output.h"
 
 namespace flockfork {
-namespace {
-
-// The empty block that ends a BGZF file.
-constexpr std::string_view kEndMarker(
-    "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0", 28);
-
-std::string CompressParentOutput(std::string_view text) {
-  TaskOutputEncoder encoder;
-  encoder.AppendText(text);
-  return std::string(encoder.FinishOutput({}));
-}
-
-}  // namespace
 
 OutputFormat SelectOutputFormat(const std::filesystem::path& path) {
   const std::string extension = absl::AsciiStrToLower(path.extension().native());
@@ -48,90 +30,96 @@ OutputEncoding::OutputEncoding(OutputFormat format, std::vector<ReadGroup> read_
   }
 }
 
-EncodingRequest OutputEncoding::MakeSortRequest(SortStep step) const {
-  EncodingRequest request;
-  request.set_sort_step(step);
-  *request.mutable_excluded_file_ids() = request_.excluded_file_ids();
-  return request;
+absl::Status OutputEncoding::SetParentOutput(std::string text) {
+  parent_output_ = std::move(text);
+  if (!IsEnabled()) {
+    FF_RETURN_IF_ERROR(StartMerger());
+    align_request_ = merger_->DescribeTaskHeader();
+    return absl::OkStatus();
+  }
+  const size_t line_offset = parent_output_.rfind('\n') + 1;
+  parent_partial_line_ = parent_output_.substr(line_offset);
+  parent_header_ = FindHeader(std::string_view(parent_output_).substr(0, line_offset));
+  return absl::OkStatus();
 }
 
-void OutputEncoding::SetParentOutput(std::string_view text) {
-  if (!IsEnabled()) return;
-  parent_output_ = CompressParentOutput(text);
-  proto::TaskInput part;
-  part.mutable_encoding()->set_parent_output(parent_output_);
-  parent_output_part_ = ShareString(part.SerializeAsString());
-  parent_partial_line_ = text.substr(text.rfind('\n') + 1);
-  parent_header_ = FindHeader(text.substr(0, text.size() - parent_partial_line_.size()));
+absl::Status OutputEncoding::StartMerger() {
+  merged_text_.clear();
+  const auto append_text = [this](std::string_view text) {
+    merged_text_ += text;
+    return absl::OkStatus();
+  };
+  return merger_.emplace(append_text, GetHeaderLineCount(request_))
+      .AppendParentOutput(parent_output_);
 }
 
 void OutputEncoding::AddRequest(InputTask& task) const {
-  if (!IsEnabled()) return;
   proto::TaskInput part;
-  EncodingRequest& request = *part.mutable_encoding();
-  request = request_;
-  request.set_is_first_task(task.first_record_index == 0);
-  size_t group_index = 0;
-  if (HasSeveralReadGroups() && !task.lane_ranges.empty()) {
-    FF_CHECK(task.lane_ranges.size() == 1);
-    group_index = task.lane_ranges[0].lane_index;
+  *part.mutable_align() = align_request_;
+  if (IsEnabled()) {
+    EncodingRequest& request = *part.mutable_encoding() = request_;
+    request.set_is_first_task(task.first_record_index == 0);
+    size_t group_index = 0;
+    if (HasSeveralReadGroups() && !task.lane_ranges.empty()) {
+      FF_CHECK(task.lane_ranges.size() == 1);
+      group_index = task.lane_ranges[0].lane_index;
+    }
+    if (!read_groups_.empty()) request.set_read_group_id(read_groups_.at(group_index).id);
   }
-  if (!read_groups_.empty()) request.set_read_group_id(read_groups_.at(group_index).id);
-  task.payload.PrependPart(parent_output_part_);
   task.payload.PrependPart(ShareString(part.SerializeAsString()));
 }
 
-absl::Status OutputEncoding::WriteTaskOutput(const Writer& write, std::string_view output) {
-  FF_ASSIGN_OR_RETURN(const auto summary, TakeTrailer<proto::EncodingSummary>(output));
-  const std::string& task_header = summary.header();
+absl::StatusOr<std::string> OutputEncoding::AddTaskHeader(size_t task_index,
+                                                          const std::string& header,
+                                                          const proto::TaskSummary& summary) {
+  if (!IsEnabled()) {
+    if (task_index == 0) FF_RETURN_IF_ERROR(StartMerger());
+    FF_RETURN_IF_ERROR(merger_->AppendTaskOutput(header + summary.output_start()));
+    merged_text_.resize(merged_text_.size() -
+                        std::min(merged_text_.size(), summary.output_start().size()));
+    return std::exchange(merged_text_, {});
+  }
+  if (task_index == 0) output_header_.reset();
   if (output_header_.has_value()) {
-    FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, parent_partial_line_ + task_header,
+    FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, parent_partial_line_ + header,
                                        request_.format() == EncodingRequest::BAM));
-  } else if (!summary.has_output()) {
-    if (!withheld_blocks_.has_value()) withheld_blocks_ = output;
-    return absl::OkStatus();
-  } else {
-    if (withheld_blocks_.has_value() && !task_header.empty()) {
-      EncodingRequest request = request_;
-      request.set_is_first_task(true);
-      request.set_parent_output(parent_output_);
-      FF_ASSIGN_OR_RETURN(withheld_blocks_, EncodeText(std::move(request), task_header));
-    }
-    output_header_ = parent_partial_line_ + task_header;
-    FF_RETURN_IF_ERROR(FinishHeader(write));
+    return "";
   }
-  return WriteBlocks(write, output);
+  if (!summary.has_text()) return "";
+  output_header_ = parent_partial_line_ + header;
+  if (task_index == 0) return "";  // That task has encoded the header.
+  return EncodeHeader(header);
 }
 
-absl::Status OutputEncoding::FinishHeader(const Writer& write) {
-  if (!output_header_.has_value()) output_header_ = parent_partial_line_;
-  const std::optional<std::string> blocks = std::exchange(withheld_blocks_, std::nullopt);
-  return blocks.has_value() ? WriteBlocks(write, *blocks) : absl::OkStatus();
+absl::StatusOr<std::string> OutputEncoding::FinishHeader() {
+  if (output_header_.has_value()) return "";
+  output_header_ = parent_partial_line_;
+  return EncodeHeader("");
 }
 
-absl::Status OutputEncoding::WriteBlocks(const Writer& write, std::string_view blocks) const {
-  if (!IsCompressed()) return write(blocks);
-  if (!blocks.ends_with(kEndMarker)) {
-    return absl::DataLossError(
-        absl::StrCat("a task output of ", blocks.size(), " bytes lacks the BGZF end marker"));
-  }
-  return write(blocks.substr(0, blocks.size() - kEndMarker.size()));
+absl::StatusOr<std::string> OutputEncoding::EncodeHeader(std::string_view task_header) const {
+  EncodingRequest request = request_;
+  request.set_is_first_task(true);
+  request.set_parent_output(parent_output_);
+  if (!read_groups_.empty()) request.set_read_group_id(read_groups_.front().id);
+  return EncodeText(std::move(request), task_header);
 }
 
 absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) {
   if (!IsEnabled()) return write(text);
-  FF_RETURN_IF_ERROR(FinishHeader(write));
+  FF_ASSIGN_OR_RETURN(const std::string header, FinishHeader());
+  FF_RETURN_IF_ERROR(write(header));
   if (!text.empty()) {
-    if (request_.sort_step() != EncodingRequest::NO_SORT) {
+    if (IsSorted()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "--sort cannot include the %d bytes that the wrapper script wrote after the program",
           text.size()));
     }
     const absl::StatusOr<std::string> blocks = EncodeWrapperOutput(text);
     FF_RETURN_IF_ERROR(AddContext(blocks.status(), "the output of the wrapper script"));
-    FF_RETURN_IF_ERROR(WriteBlocks(write, *blocks));
+    FF_RETURN_IF_ERROR(write(*blocks));
   }
-  return write(IsCompressed() ? kEndMarker : "");
+  return write(IsCompressed() ? kBgzfEndMarker : "");
 }
 
 absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view text) const {
@@ -144,7 +132,7 @@ absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view
   }
   EncodingRequest request = request_;
   request.set_header_line_count(0);
-  request.set_parent_output(CompressParentOutput(header));
+  request.set_parent_output(header);
   if (!read_groups_.empty()) request.set_read_group_id(read_groups_.back().id);
   return EncodeText(std::move(request), text);
 }
@@ -152,28 +140,7 @@ absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view
 absl::StatusOr<std::string> OutputEncoding::EncodeText(EncodingRequest request,
                                                        std::string_view text) const {
   request.clear_read_extraction();
-  FF_ASSIGN_OR_RETURN(const std::string output, RunEncoder(request, text));
-  std::string_view blocks = output;
-  if (request.sort_step() != EncodingRequest::NO_SORT)
-    FF_RETURN_IF_ERROR(TakeTrailer<proto::RunSummary>(blocks).status());
-  FF_RETURN_IF_ERROR(TakeTrailer<proto::EncodingSummary>(blocks).status());
-  return std::string(blocks);
-}
-
-absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text) {
-  UniqueFd input(memfd_create("encoder-input", MFD_CLOEXEC));
-  if (!input.IsValid()) return MakeErrnoError("memfd_create failed");
-  FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(text))));
-  return RunEncoder(request, std::move(input));
-}
-
-absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input) {
-  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
-  if (!output.IsValid()) return MakeErrnoError("memfd_create failed");
-  EncoderProcess process;
-  FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(input), output.Get()));
-  FF_RETURN_IF_ERROR(process.WaitForExit());
-  return ReadTextFile(absl::StrCat("/proc/self/fd/", output.Get()), SSIZE_MAX);
+  return RunEncoder(request, text);
 }
 
 }  // namespace flockfork

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/test_support.h"
+#include "genomics/alignments/encoder_process.h"
+#include "genomics/alignments/output_decoder.h"
 
 namespace flockfork {
 namespace {
@@ -21,7 +23,7 @@ absl::StatusOr<std::string> EncodeOutputs(OutputFormat format,
                                           const std::vector<std::string>& outputs_by_lane) {
   FF_ASSIGN_OR_RETURN(auto groups, ParseReadGroups(read_group_values, outputs_by_lane.size()));
   OutputEncoding encoding(format, std::move(groups), std::nullopt);
-  encoding.SetParentOutput(parent_output);
+  FF_RETURN_IF_ERROR(encoding.SetParentOutput(parent_output));
   std::string result;
   const auto write = [&result](std::string_view bytes) {
     result += bytes;
@@ -32,9 +34,15 @@ absl::StatusOr<std::string> EncodeOutputs(OutputFormat format,
     encoding.AddRequest(task);
     proto::TaskInput input;
     EXPECT_TRUE(input.ParseFromString(task.payload.JoinParts()));
+    input.mutable_encoding()->set_parent_output(parent_output);
+    proto::EncodingSummary encoded;
     FF_ASSIGN_OR_RETURN(const std::string output,
-                        RunEncoder(input.encoding(), outputs_by_lane[index]));
-    FF_RETURN_IF_ERROR(encoding.WriteTaskOutput(write, output));
+                        RunEncoder(input.encoding(), outputs_by_lane[index], &encoded));
+    proto::TaskSummary summary;
+    summary.set_has_text(encoded.has_output());
+    FF_ASSIGN_OR_RETURN(const std::string header,
+                        encoding.AddTaskHeader(index, encoded.header(), summary));
+    result += header + output;
   }
   FF_RETURN_IF_ERROR(encoding.WriteTrailer(write, ""));
   return result;
@@ -65,6 +73,27 @@ TEST(OutputEncodingTest, BamDoesNotDependOnWhichProcessWritesTheHeader) {
   EXPECT_EQ(
       GetValue(EncodeOutputs(EncodingRequest::BAM, {}, kHeader, {record, "", record})),
       GetValue(EncodeOutputs(EncodingRequest::BAM, {}, "", {kHeader + record, kHeader + record})));
+}
+
+TEST(OutputEncodingTest, LaterTasksEncodeLikeTheFirstUnderALargeHeader) {
+  std::string header;
+  for (int index = 0; index < 10'000; ++index)
+    absl::StrAppend(&header, "@SQ\tSN:c", index, "\tLN:99\n");
+  header += "@SQ\tSN:last\tLN:99\tAN:alias\n";
+  std::string records;
+  for (const char* location : {"c7\t5", "c9999\t0", "*\t0", "alias\t3"}) {
+    for (const char* mate_location : {"=\t9", "c7\t9", "c12\t9", "c12\t0", "*\t0"}) {
+      absl::StrAppend(&records, "read\t1\t", location, "\t60\t1M\t", mate_location, "\t0\tA\tI\n");
+    }
+  }
+  const auto encode = [&header](const std::vector<std::string>& outputs) {
+    return DecompressOutput(GetValue(EncodeOutputs(EncodingRequest::BAM, {}, header, outputs)));
+  };
+  EXPECT_TRUE(encode({records, records}) == encode({records + records}));
+  EXPECT_THAT(EncodeOutputs(EncodingRequest::BAM, {}, header, {records, FormatRecord()})
+                  .status()
+                  .ToString(),
+              HasSubstr("reference sequence \"chr1\""));
 }
 
 TEST(OutputEncodingTest, RefusesTextThatBamCannotRepresent) {

@@ -60,12 +60,15 @@ absl::Status OutputMerger::CheckFormat(std::string_view output_start) const {
 }
 
 std::string_view OutputMerger::FindTaskHeader(std::string_view text) const {
-  constexpr size_t kSamTagBytes = 4;
-  // The first line can complete a SAM header line of the parent.
-  const std::string line_start = parent_partial_line_ + std::string(text.substr(0, kSamTagBytes));
-  const bool continues_header = !header_line_count_.has_value() && !FindHeader(line_start).empty();
-  const size_t offset = continues_header ? FindHeader(text, /*line_count=*/1).size() : 0;
-  return text.substr(0, offset + FindHeader(text.substr(offset), header_line_count_).size());
+  return flockfork::FindTaskHeader(text, parent_partial_line_, header_line_count_);
+}
+
+proto::AlignRequest OutputMerger::DescribeTaskHeader() const {
+  proto::AlignRequest request;
+  request.set_line_start(parent_partial_line_.substr(0, kLineStartBytes));
+  if (header_line_count_.has_value()) request.set_header_line_count(*header_line_count_);
+  if (!binary_prefix_.empty()) request.set_header_line_count(0);
+  return request;
 }
 
 }  // namespace flockfork

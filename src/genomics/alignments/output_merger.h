@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "proto/map_output.pb.h"
 
 namespace flockfork {
 
@@ -29,6 +30,8 @@ class OutputMerger {
 
   // Returns the prefix of a task's `text` that belongs to the header.
   std::string_view FindTaskHeader(std::string_view text) const;
+  // Returns what a worker needs to find that prefix.
+  proto::AlignRequest DescribeTaskHeader() const;
 
  private:
   absl::Status CheckFormat(std::string_view output_start) const;

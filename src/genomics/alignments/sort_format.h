@@ -1,4 +1,4 @@
-// The binary layouts of sorted runs, and of the input of the index builder. proto/map_task.proto
+// The binary layouts of sorted runs, and of the input of the index builder. proto/map_output.proto
 // has the messages of a sort.
 #pragma once
 
@@ -22,17 +22,11 @@ using SortKey = uint64_t;
 // A run has one key sample for this many uncompressed bytes.
 inline constexpr uint64_t kSampleIntervalBytes = 256 << 10;
 
-// The start of a run file.
-struct RunFileHeader {
-  uint64_t file_id = 0;  // Random.
-  uint64_t min_free_disk_bytes = 0;
-};
+inline constexpr char kRunFileError[] =
+    "--sort cannot write to the data_directory of a clone's host";
 
-inline constexpr char kCloneSpoolError[] =
-    "--sort cannot write to TMPDIR or /var/tmp on a clone's host";
-
-// A run is a sorted part of one task's records. In a run file, it is an array of RunBlock followed
-// by one zstd frame for each block.
+// A run is a sorted part of one task's records. In the task's job file, it is an array of RunBlock
+// followed by one zstd frame for each block.
 struct RunBlock {
   SortKey first_key = 0;
   SortKey last_key = 0;
@@ -46,23 +40,14 @@ struct RunBlock {
   }
 };
 
-struct RunLocation {
-  uint64_t file_id = 0;
-  uint64_t offset = 0;
-  uint64_t block_count = 0;
-};
-
 // The records of a run with begin_key <= key < end_key.
 struct RunSlice {
-  uint32_t run_index = 0;  // Orders records with equal keys.
-  RunLocation location;
+  uint64_t rank = 0;  // Orders records with equal keys.
   SortKey begin_key = 0;
   SortKey end_key = 0;
-};
-
-// In the input of a merge, it precedes the frames of the blocks that overlap `slice`.
-struct SliceHeader {
-  RunSlice slice;
+  // The frames of the blocks that overlap those keys.
+  uint64_t file_id = 0;
+  uint64_t offset = 0;
   uint64_t frame_bytes = 0;
 };
 

@@ -56,6 +56,15 @@ std::string_view FindHeader(std::string_view text, std::optional<uint64_t> line_
   return text.substr(0, text.size() - body.size());
 }
 
+std::string_view FindTaskHeader(std::string_view text, std::string_view line_start,
+                                std::optional<uint64_t> line_count) {
+  std::string first_bytes(line_start.substr(0, kLineStartBytes));
+  first_bytes += text.substr(0, kLineStartBytes);
+  const bool continues_header = !line_count.has_value() && StartsWithSamHeaderLine(first_bytes);
+  const size_t offset = continues_header ? FindHeader(text, /*line_count=*/1).size() : 0;
+  return text.substr(0, offset + FindHeader(text.substr(offset), line_count).size());
+}
+
 absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view header,
                              bool needs_reference_order) {
   constexpr char kMissingLine[] = "the output's header lacks";

@@ -5,6 +5,7 @@
 
 #include "base/file_io.h"
 #include "base/machine.h"
+#include "base/spool_file.h"
 #include "base/text_file.h"
 #include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/read_extraction.h"
@@ -13,7 +14,6 @@
 #include "genomics/encoder/range_merger.h"
 #include "genomics/encoder/sam_encoder.h"
 #include "genomics/reads/sam_header_line.h"
-#include "protocol/map/message_trailer.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
@@ -68,9 +68,7 @@ absl::StatusOr<proto::EncodingSummary> EncodeText(const EncodingRequest& request
                ? WriteFully(STDOUT_FILENO, std::as_bytes(std::span(text)))
                : WriteToBgzf(output, text);
   };
-  std::optional<uint64_t> header_line_count;
-  if (request.has_header_line_count()) header_line_count = request.header_line_count();
-  OutputMerger merger(write_text, header_line_count);
+  OutputMerger merger(write_text, GetHeaderLineCount(request));
   FF_RETURN_IF_ERROR(merger.AppendParentOutput(parent_text));
   const std::string_view header = merger.FindTaskHeader(task_text);
   if (!request.is_first_task()) skipped_bytes = header.size();
@@ -125,11 +123,18 @@ absl::Status WriteStandardOutput(OutputFormat format,
   return bgzf_close(output.release()) == 0 ? absl::OkStatus() : MakeErrnoError("bgzf_close failed");
 }
 
+absl::Status WriteSummary(const proto::EncodingSummary& summary) {
+  return summary.SerializeToFileDescriptor(kSummaryFd) ? absl::OkStatus()
+                                                       : MakeErrnoError("cannot write the summary");
+}
+
 absl::Status MergeRange() {
   RangeMerger merger;
   FF_RETURN_IF_ERROR(WriteStandardOutput(
       EncodingRequest::BAM, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
-  return merger.WriteSummary(STDOUT_FILENO);
+  proto::EncodingSummary summary;
+  FF_ASSIGN_OR_RETURN(*summary.mutable_range(), merger.SummarizeRange(STDOUT_FILENO));
+  return WriteSummary(summary);
 }
 
 absl::Status EncodeTaskOutput() {
@@ -143,22 +148,21 @@ absl::Status EncodeTaskOutput() {
   if (request.prints_read_groups()) return PrintReadGroups();
   if (request.sort_step() == EncodingRequest::MERGE) return MergeRange();
   if (request.sort_step() == EncodingRequest::INDEX) return BuildIndex();
-  FF_ASSIGN_OR_RETURN(const TaskOutput parent_output, ParseTaskOutput(request.parent_output()));
-  std::string parent_text(parent_output.text_bytes, '\0');
-  FF_RETURN_IF_ERROR(DecompressText(parent_output, parent_text));
 
+  SetMinFreeDiskBytes(request.min_free_disk_bytes());
   const auto run_writer =
       request.sort_step() == EncodingRequest::WRITE_RUNS ? std::make_unique<RunWriter>() : nullptr;
   proto::EncodingSummary summary;
   const auto write_content = [&](BGZF* output) -> absl::Status {
-    FF_ASSIGN_OR_RETURN(summary,
-                        EncodeProgramOutput(request, parent_text, run_writer.get(), output));
+    FF_ASSIGN_OR_RETURN(
+        summary, EncodeProgramOutput(request, request.parent_output(), run_writer.get(), output));
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(WriteStandardOutput(request.format(), write_content));
-  const std::string trailer = SerializeTrailer(summary);
-  FF_RETURN_IF_ERROR(WriteFully(STDOUT_FILENO, std::as_bytes(std::span(trailer))));
-  return run_writer == nullptr ? absl::OkStatus() : run_writer->FinishRuns(STDOUT_FILENO);
+  if (run_writer != nullptr) {
+    FF_ASSIGN_OR_RETURN(*summary.mutable_runs(), run_writer->FinishRuns());
+  }
+  return WriteSummary(summary);
 }
 
 }  // namespace

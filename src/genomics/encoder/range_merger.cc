@@ -11,7 +11,6 @@
 #include "base/file_io.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/run_record.h"
-#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 namespace {
@@ -37,8 +36,8 @@ class SliceCursor {
   }
 
   const bam1_t& GetRecord() const { return record_; }
-  uint64_t GetFileId() const { return slice_.location.file_id; }
-  std::pair<SortKey, uint32_t> GetMergeKey() const { return {key_, slice_.run_index}; }
+  uint64_t GetFileId() const { return slice_.file_id; }
+  std::pair<SortKey, uint64_t> GetMergeKey() const { return {key_, slice_.rank}; }
 
  private:
   absl::Status DecompressBlock(ZSTD_DCtx* context) {
@@ -52,7 +51,7 @@ class SliceCursor {
         ZSTD_decompressDCtx(context, block_.data(), block_.size(), frame.data(), frame.size());
     if (ZSTD_isError(result) == 0) return absl::OkStatus();
     return absl::DataLossError(absl::StrFormat("a block of sorted run %d is corrupt: %s",
-                                               slice_.run_index, ZSTD_getErrorName(result)));
+                                               slice_.rank, ZSTD_getErrorName(result)));
   }
 
   RunSlice slice_;
@@ -77,29 +76,17 @@ void AddToIndex(const bam1_t& record, uint64_t end_offset, std::vector<IndexEntr
   ++((record.core.flag & BAM_FUNMAP) != 0 ? last_entry.unmapped_count : last_entry.mapped_count);
 }
 
-proto::RangeSummary::IndexEntry ConvertIndexEntry(const IndexEntry& entry) {
-  proto::RangeSummary::IndexEntry message;
-  message.set_reference_id(entry.reference_id);
-  message.set_begin_position(entry.begin_position);
-  message.set_end_position(entry.end_position);
-  message.set_end_offset(entry.end_offset);
-  message.set_mapped_count(entry.mapped_count);
-  message.set_unmapped_count(entry.unmapped_count);
-  return message;
-}
-
 }  // namespace
 
 absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
   const size_t input_bytes = lseek(input_fd, 0, SEEK_END);
-  if (input_bytes == 0) return absl::OkStatus();
   void* const mapping = mmap(nullptr, input_bytes, PROT_READ, MAP_SHARED, input_fd, 0);
   if (mapping == MAP_FAILED) return MakeErrnoError("cannot map a range of %d bytes", input_bytes);
   const absl::Cleanup unmap_input = [&] { munmap(mapping, input_bytes); };
 
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                      ZSTD_freeDCtx);
-  using HeapEntry = std::pair<std::pair<SortKey, uint32_t>, SliceCursor*>;
+  using HeapEntry = std::pair<std::pair<SortKey, uint64_t>, SliceCursor*>;
   std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap;
   const auto advance_cursor = [&](SliceCursor& cursor) {
     const absl::StatusOr<bool> has_record = cursor.ReadRecord(context.get());
@@ -107,9 +94,12 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
     if (has_record.value_or(false)) heap.emplace(cursor.GetMergeKey(), &cursor);
   };
   std::deque<SliceCursor> cursors;
-  for (std::string_view input(static_cast<const char*>(mapping), input_bytes); !input.empty();) {
-    const auto header = TakeValue<SliceHeader>(input);
-    advance_cursor(cursors.emplace_back(header.slice, TakePrefix(input, header.frame_bytes)));
+  std::string_view input(static_cast<const char*>(mapping), input_bytes);
+  const auto slice_count = TakeValue<uint64_t>(input);
+  for (std::string_view slices = TakePrefix(input, slice_count * sizeof(RunSlice));
+       !slices.empty();) {
+    const auto slice = TakeValue<RunSlice>(slices);
+    advance_cursor(cursors.emplace_back(slice, TakePrefix(input, slice.frame_bytes)));
   }
   for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids().empty();) {
     SliceCursor& cursor = *heap.top().second;
@@ -128,7 +118,7 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
 }
 
 // A BGZF writer with threads has no valid bgzf_tell, so the offsets come from the finished blocks.
-absl::Status RangeMerger::WriteSummary(int output_fd) {
+absl::StatusOr<proto::RangeSummary> RangeMerger::SummarizeRange(int output_fd) {
   constexpr uint64_t kBlockSizeFieldOffset = 16;  // BSIZE, which is the size minus 1.
   uint64_t block_offset = 0;
   uint64_t uncompressed_offset = 0;
@@ -143,13 +133,12 @@ absl::Status RangeMerger::WriteSummary(int output_fd) {
       const uint64_t offset_in_block = entry->end_offset - uncompressed_offset;
       if (offset_in_block >= content_bytes && offset_in_block > 0) break;
       entry->end_offset = block_offset << kVirtualOffsetShift | offset_in_block;
-      *summary_.add_index_entries() = ConvertIndexEntry(*entry);
     }
     block_offset = next_offset;
     uncompressed_offset += content_bytes;
   }
-  const std::string trailer = SerializeTrailer(summary_);
-  return WriteFully(output_fd, std::as_bytes(std::span(trailer)));
+  summary_.set_index_entries(std::string(ViewBytes(index_entries_)));
+  return summary_;
 }
 
 }  // namespace flockfork

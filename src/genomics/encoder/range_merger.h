@@ -10,12 +10,12 @@ namespace flockfork {
 // Merges the slices of one range into BAM records.
 class RangeMerger {
  public:
-  // The file `input_fd` is a sequence of SliceHeader, each followed by its frames. The run file of
-  // a corrupt frame is reported as lost.
+  // The file `input_fd` has a 64-bit count, that many RunSlice, and then their frames. The job file
+  // of a corrupt frame is reported as lost.
   absl::Status MergeSlices(int input_fd, BGZF* output);
 
-  // Appends the RangeSummary to the file `output_fd`, once its BGZF writer is closed.
-  absl::Status WriteSummary(int output_fd);
+  // Call it once the BGZF writer of the file `output_fd` is closed.
+  absl::StatusOr<proto::RangeSummary> SummarizeRange(int output_fd);
 
  private:
   proto::RangeSummary summary_;

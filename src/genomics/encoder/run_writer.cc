@@ -1,15 +1,12 @@
 #include "genomics/encoder/run_writer.h"
 
-#include <fcntl.h>
 #include <zstd.h>
 
 #include <memory>
 
 #include "base/file_io.h"
 #include "base/spool_file.h"
-#include "base/unique_fd.h"
 #include "genomics/alignments/encoding_request.h"
-#include "protocol/map/message_trailer.h"
 
 namespace flockfork {
 namespace {
@@ -18,25 +15,6 @@ constexpr size_t kMaxRunBytes = 64 << 20;
 // A range fetches about one block more than it needs from each run.
 constexpr size_t kBlockBytes = 16 << 10;
 constexpr int kCompressionLevel = 1;
-
-// Concurrent tasks share the file. Each appends with one write, on a description of its own.
-absl::StatusOr<proto::RunSummary::Run> AppendToRunFile(std::string_view run, uint64_t block_count) {
-  const UniqueFd file(
-      open(absl::StrCat("/proc/self/fd/", kRunFileFd).c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
-  if (!file.IsValid()) return MakeErrnoError("cannot open the temporary file of --sort");
-  FF_ASSIGN_OR_RETURN(const auto header, ReadValueAt<RunFileHeader>(file.Get(), 0));
-  SetMinFreeDiskBytes(header.min_free_disk_bytes);
-  FF_RETURN_IF_ERROR(AddContext(CheckSpoolSpace(file.Get(), run.size()), kCloneSpoolError));
-  errno = ENOSPC;  // For a short write.
-  if (write(file.Get(), run.data(), run.size()) != std::ssize(run)) {
-    return absl::ErrnoToStatus(errno, kCloneSpoolError);
-  }
-  proto::RunSummary::Run location;
-  location.set_file_id(header.file_id);
-  location.set_offset(lseek(file.Get(), 0, SEEK_CUR) - run.size());
-  location.set_block_count(block_count);
-  return location;
-}
 
 void AppendFrame(ZSTD_CCtx* context, std::string_view block, std::string& frames) {
   const size_t offset = frames.size();
@@ -73,10 +51,9 @@ absl::Status RunWriter::AddRecord(const bam1_t& record) {
   return absl::OkStatus();
 }
 
-absl::Status RunWriter::FinishRuns(int output_fd) {
+absl::StatusOr<proto::RunSummary> RunWriter::FinishRuns() {
   FF_RETURN_IF_ERROR(WriteRun());
-  const std::string trailer = SerializeTrailer(summary_);
-  return WriteFully(output_fd, std::as_bytes(std::span(trailer)));
+  return summary_;
 }
 
 absl::Status RunWriter::WriteRun() {
@@ -104,8 +81,10 @@ absl::Status RunWriter::WriteRun() {
   records_.clear();
   references_.clear();
   run.insert(0, ViewBytes(blocks));
-  FF_ASSIGN_OR_RETURN(*summary_.add_runs(), AppendToRunFile(run, blocks.size()));
-  return absl::OkStatus();
+  proto::SortedRun& location = *summary_.add_runs();
+  location.set_offset(std::exchange(file_bytes_, file_bytes_ + run.size()));
+  location.set_block_count(blocks.size());
+  return AddContext(WriteToSpoolFile(kRunFileFd, run), kRunFileError);
 }
 
 void RunWriter::SampleKeys() {

@@ -12,8 +12,8 @@ absl::Status DeclareCoordinateOrder(sam_hdr_t* header);
 class RunWriter {
  public:
   absl::Status AddRecord(const bam1_t& record);
-  // Writes the last run, and the RunSummary to `output_fd`.
-  absl::Status FinishRuns(int output_fd);
+  // Writes the last run.
+  absl::StatusOr<proto::RunSummary> FinishRuns();
 
  private:
   struct RecordReference {
@@ -28,6 +28,7 @@ class RunWriter {
   std::string records_;
   std::vector<RecordReference> references_;
   proto::RunSummary summary_;
+  uint64_t file_bytes_ = 0;
 };
 
 }  // namespace flockfork

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kReadGroupPrefix = "\tRG:Z:";
 constexpr size_t kMaxQuotedBytes = 60;
+// For a header of many contigs, htslib takes longer than a small task. See journal/sort-shuffle.md.
+constexpr size_t kMaxParsedHeaderBytes = 64 << 10;
 
 absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
   if (const std::optional<SamFields> fields = SplitSamRecord(line)) return *fields;
@@ -129,13 +131,22 @@ absl::Status SamEncoder::FinishHeader() {
   if (request_.format() != EncodingRequest::BAM) {
     return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
   }
-  header_.reset(sam_hdr_parse(header_text_.size(), header_text_.c_str()));
-  if (header_ == nullptr) return absl::InvalidArgumentError("the program's SAM header is invalid");
+  if (!request_.is_first_task() && header_text_.size() > kMaxParsedHeaderBytes) {
+    references_ = ListReferences(header_text_);
+    if (!references_.empty()) return ParseHeader("@SQ\tSN:0\tLN:1\n@SQ\tSN:1\tLN:1\n");
+  }
+  FF_RETURN_IF_ERROR(ParseHeader(header_text_));
   if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
   if (request_.is_first_task() && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
   return absl::OkStatus();
+}
+
+absl::Status SamEncoder::ParseHeader(const std::string& text) {
+  header_.reset(sam_hdr_parse(text.size(), text.c_str()));
+  return header_ != nullptr ? absl::OkStatus()
+                            : absl::InvalidArgumentError("the program's SAM header is invalid");
 }
 
 void SamEncoder::SetReadGroupTag(size_t tags_offset) {
@@ -150,8 +161,13 @@ void SamEncoder::SetReadGroupTag(size_t tags_offset) {
 }
 
 // sam_parse1 would turn a record with an unknown name into an unmapped one.
-absl::Status SamEncoder::CheckReferenceName(std::string_view name) const {
+absl::Status SamEncoder::CheckReferenceName(std::string_view name) {
   if (name == "*" || name == "=") return absl::OkStatus();
+  if (references_.contains(name)) return absl::OkStatus();
+  if (!references_.empty()) {  // htslib also knows the alternative names.
+    references_.clear();
+    FF_RETURN_IF_ERROR(ParseHeader(header_text_));
+  }
   const std::string terminated_name(name);
   if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
@@ -160,9 +176,25 @@ absl::Status SamEncoder::CheckReferenceName(std::string_view name) const {
       terminated_name));
 }
 
+int32_t SamEncoder::ReplaceReferenceName(std::string_view field, const char* placeholder) {
+  if (field == "*" || field == "=") return -1;
+  const int32_t reference_id = references_.at(field);
+  line_.replace(field.data() - line_.data(), field.size(), placeholder);
+  return reference_id;
+}
+
 absl::Status SamEncoder::WriteBamRecord() {
+  std::array<int32_t, 2> reference_ids{};  // Of the placeholders.
+  if (!references_.empty()) {
+    FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
+    reference_ids[1] = ReplaceReferenceName(fields.mate_reference_name, "1");
+    reference_ids[0] = ReplaceReferenceName(fields.reference_name, "0");
+  }
   kstring_t text{.l = line_.size(), .m = line_.size() + 1, .s = line_.data()};
   if (sam_parse1(&text, header_.get(), record_.get()) >= 0 && record_->core.pos < INT32_MAX) {
+    for (int32_t* const id : {&record_->core.tid, &record_->core.mtid}) {
+      if (!references_.empty() && *id >= 0) *id = reference_ids.at(*id);
+    }
     if (run_writer_ != nullptr) return run_writer_->AddRecord(*record_);
     if (bam_write1(output_, record_.get()) >= 0) return absl::OkStatus();
   }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/encoder/reference_table.h"
 #include "genomics/encoder/run_writer.h"
 #include "genomics/encoder/tag_restorer.h"
 
@@ -38,7 +39,10 @@ class SamEncoder {
   absl::Status AddReadGroupLines();
   absl::Status FinishHeader();
   void SetReadGroupTag(size_t tags_offset);
-  absl::Status CheckReferenceName(std::string_view name) const;
+  absl::Status ParseHeader(const std::string& text);
+  absl::Status CheckReferenceName(std::string_view name);
+  // Returns the ID of the reference in `field` of line_, and puts `placeholder` there.
+  int32_t ReplaceReferenceName(std::string_view field, const char* placeholder);
   absl::Status WriteBamRecord();
 
   const EncodingRequest& request_;
@@ -47,6 +51,7 @@ class SamEncoder {
   TagRestorer tag_restorer_;
   std::string line_;  // Without its line end.
   std::string header_text_;
+  ReferenceTable references_;  // Unless it is empty, header_ has only two placeholders.
   proto::EncodingSummary summary_;
   size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
   bool is_in_parent_text_ = true;

@@ -4,15 +4,25 @@
 
 #include "genomics/alignments/bam_lane.h"
 #include "genomics/alignments/bam_read_groups.h"
+#include "guest/cluster_handle.h"
+#include "job_output/stored_bytes.h"
 #include "map/job/independence_check.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
 #include "map/job/repeated_name_check.h"
 #include "map/job/sample_tasks.h"
-#include "map/job/task_collector.h"
 #include "output/output_path.h"
+#include "storage/url.h"
 
 namespace flockfork {
+namespace {
+
+// A clone's running tasks and the next ones, of 12 million bases each.
+constexpr uint64_t kRunningBasesPerClone = 100'000'000;
+constexpr uint64_t kUnwrittenBytesPerClone = uint64_t{64} << 20;
+constexpr uint64_t kRetainedBytesPerClone = uint64_t{2} << 30;
+
+}  // namespace
 
 CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client, JobState& state,
                            JobDriver& driver, JobQueue& queue, JobDestinations destinations)
@@ -25,13 +35,14 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
       encoding_(std::move(destinations.encoding)),
       collection_(std::move(destinations.collection)),
       is_report_stream_(destinations.is_report_stream) {
-  if (!options_.is_sorted) return;
-  encoding_.EnableSort();
-  sort_ = std::make_unique<SortJob>(queue_, state_, encoding_, output_, options_.output_path);
+  if (options_.is_sorted) encoding_.EnableSort();
 }
 
 absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
   FF_ASSIGN_OR_RETURN(parent_, create_parent());
+  queue_.SetStorage(std::make_unique<JobStorage>(
+      options_.data_path, options_.credentials,
+      JobFileClient(guest::GetLocalSocketPath(), JobFileClient::GenerateToken())));
   FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values, ConvertBamLanes));
   state_.UpdateValue(
       [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
@@ -69,10 +80,16 @@ absl::Status CommandJobIo::StartMerge() {
   FF_ASSIGN_OR_RETURN(std::vector<std::string> read_group_lines, ListBamReadGroups(bam_paths));
   if (options.has_bam_input) encoding_.EnableBamInput(read_group_lines, options.collects_files);
   options.has_read_groups = !options_.read_group_values.empty();
-  if (options.collects_files || !program_.merge_plan().files().empty())
-    queue_.EnableFileCollection(options.collects_files);
+  if (HasTaskFiles()) queue_.EnableFileCollection(options.collects_files);
   encoding_.SetReadExtraction(GetReadExtraction(program_.merge_plan()));
-  encoding_.SetParentOutput(MergedFiles::RestoreHeader(program_));
+  const std::string parent_output = MergedFiles::RestoreHeader(program_);
+  FF_RETURN_IF_ERROR(encoding_.SetParentOutput(parent_output));
+  if (encoding_.IsEnabled()) {
+    proto::StoredBytes bytes = EncodeBytes(parent_output, /*should_compress=*/true);
+    std::optional<JobFile> file;
+    MoveToJobFile(bytes, queue_.GetStorage().GetLease().GetClient(), file);
+    queue_.UpdateSettings([&](proto::JobSettings& job) { *job.mutable_parent_output() = bytes; });
+  }
   return merged_files_.StartMerge(program_, std::move(options));
 }
 
@@ -82,10 +99,38 @@ absl::Status CommandJobIo::ConfigureTasks() {
   if (program_.merge_plan().repeats_last_fasta_line()) cutter_->EnableBlankLinesAtFastaCuts();
   if (program_.merge_plan().needs_read_names() && !options_.allow_split_dependence)
     cutter_->RequireReadNames();
-  // A sorted job keeps idle hosts, which a job that writes its input may need.
-  if (sort_ != nullptr) FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
+  // A job keeps its last clone, whose host the job that writes its input may need.
+  if (options_.is_sorted && std::ranges::any_of(ListLanePaths(options_), IsStreamInput)) {
+    FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
+  }
   queue_.SetProgram(*parent_, program_.batch_base_count());
+  output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
+                                    std::bind_front(&CommandJobIo::ConsumeTask, this));
   return absl::OkStatus();
+}
+
+OutputOptions CommandJobIo::SelectOutputOptions() const {
+  const uint64_t clone_count = options_.fork_options.clone_count;
+  const uint64_t batch_cost = kBatchesPerClone * program_.batch_base_count();
+  OutputOptions options{
+      .is_sorted = options_.is_sorted,
+      .clone_count = clone_count,
+      .max_running_cost = clone_count * std::max(kRunningBasesPerClone, batch_cost),
+      .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost)};
+  // With parts, a task can run again until the job ends. A stream's reads would have to stay, and
+  // the task's merged files would come from another run than its output.
+  const bool needs_sequential_writes =
+      !options_.is_sorted &&
+      (HasTaskFiles() || std::ranges::any_of(ListLanePaths(options_), IsStreamInput));
+  const proto::Destination destination = output_->GetDestination();
+  if (output_->GetStream() == nullptr && !needs_sequential_writes &&
+      queue_.GetStorage().AllowsHostWrites(destination)) {
+    options.part_limits = PartLimits::FromDestination(destination);
+  }
+  if (options.part_limits.has_value() || queue_.HasResultLogs()) {
+    options.max_retained_bytes = clone_count * kRetainedBytesPerClone;
+  }
+  return options;
 }
 
 absl::Status CommandJobIo::RunSamples() {
@@ -96,6 +141,12 @@ absl::Status CommandJobIo::RunSamples() {
 }
 
 absl::Status CommandJobIo::SubmitTasks() {
+  // A stream cannot start over if a repeated task aligns its reads differently.
+  const bool may_vary = program_.is_nondeterministic() || split_check_.has_varying_records ||
+                        (options_.allow_split_dependence && !program_.is_split_safe());
+  if (options_.is_sorted && may_vary && output_->GetStream() != nullptr) {
+    FF_RETURN_IF_ERROR(output_->GetStream()->StartSpool());
+  }
   FirstNameCheck first_name_check(program_);
   RepeatedNameCheck name_check;
   for (bool is_last = false; !is_last;) {
@@ -105,45 +156,47 @@ absl::Status CommandJobIo::SubmitTasks() {
       FF_RETURN_IF_ERROR(CheckRefusedHeaders(program_, task));
     }
     if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
-    if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->RetainInput(task));
     if (!task.is_last) has_several_tasks_ = true;
     encoding_.AddRequest(task);
     TaskRecord record{.first_record_index = task.first_record_index,
                       .record_count = task.record_count,
                       .lane_ranges = std::move(task.lane_ranges),
-                      .progress_fraction = task.progress_fraction,
-                      .is_last = task.is_last};
+                      .progress_fraction = task.progress_fraction};
     record.input_bytes = task.payload.CountBytes();
     state_.UpdateValue(
         [&record](JobProgress& progress) { progress.tasks.push_back(std::move(record)); });
-    FF_RETURN_IF_ERROR(tasks_.WaitForInputSpace(queue_.GetInputLimitBytes()));
-    tasks_.SubmitTask({TaskKind::kAlign}, std::move(task.payload));
     is_last = task.is_last;
+    FF_RETURN_IF_ERROR(output_driver_.load()->AddTask(std::move(task)));
   }
   RecordTime(&JobTimeline::planning_end);
   return absl::OkStatus();
 }
 
-absl::Status CommandJobIo::MergeOutputs() {
-  OutputMerger merger(write_output_, options_.header_line_count);
-  if (!encoding_.IsEnabled()) {
-    FF_RETURN_IF_ERROR(merger.AppendParentOutput(MergedFiles::RestoreHeader(program_)));
+absl::Status CommandJobIo::WaitForOutput() {
+  FF_ASSIGN_OR_RETURN(index_, output_driver_.load()->WaitForOutput());
+  FF_RETURN_IF_ERROR(queue_.CloseTasks());
+  return output_->GetStream() != nullptr ? output_->GetStream()->FlushSpool() : absl::OkStatus();
+}
+
+absl::Status CommandJobIo::ConsumeTask(size_t task_index, const TaskOutput& task) {
+  if (task.has_second_pass && has_several_tasks_ && !options_.allow_split_dependence &&
+      !program_.second_pass_error().empty()) {
+    return absl::FailedPreconditionError(program_.second_pass_error());
   }
-  const auto merge = [&](const TaskOutput& task, std::string_view output) -> absl::Status {
-    if (task.has_second_pass && has_several_tasks_ && !options_.allow_split_dependence &&
-        !program_.second_pass_error().empty()) {
-      return absl::FailedPreconditionError(program_.second_pass_error());
-    }
-    FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
-    state_.UpdateValue(
-        [&task](JobProgress& progress) { progress.side_effects.has_match |= !task.has_no_match; });
-    if (sort_ != nullptr) return sort_->AddTaskOutput(output);
-    return encoding_.IsEnabled() ? encoding_.WriteTaskOutput(write_output_, output)
-                                 : merger.AppendTaskOutput(output);
-  };
-  CollectTaskOutputs(queue_, tasks_, state_, merge, output_,
-                     std::bind_front(&CommandJobIo::ConsumeTaskFile, this));
-  return sort_ == nullptr ? queue_.CloseTasks() : absl::OkStatus();
+  for (const auto* files : {&task.files, &task.temporary_files}) {
+    for (const TaskFile& file : *files) FF_RETURN_IF_ERROR(ConsumeTaskFile(task_index, file));
+  }
+  FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
+  state_.UpdateValue([&task](JobProgress& progress) {
+    TaskRecord& record = progress.tasks.at(progress.written_task_count++);
+    record.output_bytes = task.text_bytes;
+    record.usage = task.usage;
+    SideEffects& effects = progress.side_effects;
+    effects.has_match |= !task.has_no_match;
+    effects.removals.insert(task.removals.begin(), task.removals.end());
+    effects.log_file_paths.insert(task.log_file_paths.begin(), task.log_file_paths.end());
+  });
+  return absl::OkStatus();
 }
 
 absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& file) {
@@ -157,14 +210,9 @@ absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& 
   return collection_->WriteFile(task_index, file);
 }
 
-absl::Status CommandJobIo::WriteSortedOutput() {
-  const bool is_unchecked = options_.allow_split_dependence && !program_.is_split_safe();
-  return sort_->WriteSortedOutput(program_.is_nondeterministic() ||
-                                  split_check_.has_varying_records || is_unchecked);
-}
-
 absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
-  FF_RETURN_IF_ERROR(output_.PrepareCommit());
+  FF_RETURN_IF_ERROR(queue_.GetStorage().CheckInputs());
+  if (HasTaskFiles()) FF_RETURN_IF_ERROR(output_->PrepareCommit());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.CommitFiles());
   // The exit of such a parent waits for the end of the fork's snapshot.
@@ -174,9 +222,10 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
 
 absl::Status CommandJobIo::CompleteOutput() {
   FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(side_effects_));
-  FF_RETURN_IF_ERROR(encoding_.WriteTrailer(write_output_, wrapper_output));
+  FF_RETURN_IF_ERROR(encoding_.WriteTrailer(std::bind_front(&OutputSink::WriteBytes, output_.get()),
+                                            wrapper_output));
   RecordTime(&JobTimeline::merge_end);
-  FF_RETURN_IF_ERROR(output_.PrepareCommit());
+  FF_RETURN_IF_ERROR(output_->PrepareCommit());
   RecordTime(&JobTimeline::end);
   if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
     FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(options_.report_path));
@@ -187,27 +236,32 @@ absl::Status CommandJobIo::CompleteOutput() {
 
 // Replaces no file until all are complete and durable.
 absl::Status CommandJobIo::RenameFiles() {
-  if (!options_.report_path.empty() && !is_report_stream_) {
+  if (IsUrl(options_.report_path)) {
+    FF_RETURN_IF_ERROR(WriteWholeOutput(options_.report_path, state_.ReadValue(FormatJobReport),
+                                        queue_.GetStorage().GetAccess()));
+  } else if (!options_.report_path.empty() && !is_report_stream_) {
     FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
     FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
     FF_RETURN_IF_ERROR(report_->PrepareCommit());
   }
   FF_RETURN_IF_ERROR(collection_->CommitFiles());
   merged_files_.KeepFiles();
-  FF_RETURN_IF_ERROR(output_.Commit());
-  if (sort_ != nullptr) FF_RETURN_IF_ERROR(sort_->GetIndex().CommitIndex());
+  FF_RETURN_IF_ERROR(output_->CommitOutput(index_));
+  queue_.GetStorage().GetLease().DeleteAllFiles();
   return report_.has_value() ? report_->Commit() : absl::OkStatus();
 }
 
 absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
-  output_.Discard();
+  if (OutputDriver* const driver = output_driver_) driver->StopOutput();
+  output_->DiscardOutput();
   if (report_.has_value()) report_->Discard();
   collection_->DiscardFiles();
   merged_files_.DiscardFiles();
-  if (sort_ != nullptr) sort_->GetIndex().DiscardIndex();
   // The fork would end with the queue, but until then its snapshot holds the program's segments.
   if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
-  if (parent_ != nullptr) parent_->KillProgram();
+  if (parent_ == nullptr) return absl::OkStatus();
+  parent_->KillProgram();
+  queue_.GetStorage().GetLease().DeleteAllFiles();
   return absl::OkStatus();
 }
 

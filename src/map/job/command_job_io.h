@@ -6,14 +6,14 @@
 #include "genomics/mergers/merged_files.h"
 #include "map/collection/collection_directory.h"
 #include "map/job/job_queue.h"
-#include "map/job/sort_job.h"
+#include "map/job/output_driver.h"
 #include "map/job/split_check.h"
 
 namespace flockfork {
 
 // What a job writes. It is opened before the program starts, so that a wrong path fails at once.
 struct JobDestinations {
-  OutputFile output;
+  std::unique_ptr<OutputSink> output;
   OutputEncoding encoding;
   std::shared_ptr<CollectionDirectory> collection;
   bool is_report_stream = false;
@@ -39,10 +39,7 @@ class CommandJobIo final : public JobIo {
     RunOnWorker(on_finish, &CommandJobIo::SubmitTasks);
   }
   void CollectOutputs(StatusCallback on_finish) override {
-    RunOnWorker(on_finish, &CommandJobIo::MergeOutputs);
-  }
-  void SortOutput(StatusCallback on_finish) override {
-    RunOnWorker(on_finish, &CommandJobIo::WriteSortedOutput);
+    RunOnWorker(on_finish, &CommandJobIo::WaitForOutput);
   }
   void FinishMerge(JobCallback<absl::StatusOr<bool>> on_finish) override {
     RunOnWorker(on_finish, &CommandJobIo::CommitMergedFiles);
@@ -72,11 +69,15 @@ class CommandJobIo final : public JobIo {
   absl::StatusOr<ProgramTraits> WaitForProgram();
   absl::Status StartMerge();
   absl::Status ConfigureTasks();
+  OutputOptions SelectOutputOptions() const;
+  bool HasTaskFiles() const {
+    return options_.collection_path.has_value() || !program_.merge_plan().files().empty();
+  }
   absl::Status RunSamples();
   absl::Status SubmitTasks();
-  absl::Status MergeOutputs();
+  absl::Status WaitForOutput();
+  absl::Status ConsumeTask(size_t task_index, const TaskOutput& task);
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file);
-  absl::Status WriteSortedOutput();
   absl::StatusOr<bool> CommitMergedFiles();
   absl::Status CompleteOutput();
   absl::Status RenameFiles();
@@ -89,20 +90,19 @@ class CommandJobIo final : public JobIo {
   JobDriver& driver_;
   JobQueue& queue_;
 
-  OutputFile output_;
-  const OutputEncoding::Writer write_output_ = std::bind_front(&OutputFile::Write, &output_);
+  const std::unique_ptr<OutputSink> output_;
+  OutputIndex index_;
   std::optional<OutputFile> report_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
   const bool is_report_stream_;
   MergedFiles merged_files_;
-  std::unique_ptr<SortJob> sort_;  // Null without --sort.
+  std::atomic<OutputDriver*> output_driver_ = nullptr;  // From the end of PrepareProgram on.
 
   std::shared_ptr<JobParent> parent_;
   proto::ProgramDescription program_;
   std::unique_ptr<TaskCutter> cutter_;
   SplitCheckResult split_check_;
-  OrderedTasks tasks_{queue_};
   std::atomic<bool> has_several_tasks_ = false;
   SideEffects side_effects_;
 };

@@ -1,5 +1,7 @@
 #include "map/job/job_queue.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <iostream>
@@ -17,9 +19,15 @@ namespace {
 
 // For each clone: its running tasks and the next ones, of at most about 12 MB each.
 constexpr uint64_t kInputBytesPerClone = uint64_t{48} << 20;
-constexpr uint64_t kBatchesPerClone = 4;
-// The inputs of unreceived tasks can be this multiple of those of unfinished tasks.
-constexpr uint64_t kRetentionFactor = 2;
+// A host that has ended the previous controller must not delay its successor.
+constexpr Duration kResultLogTimeout = 1s;
+
+std::string ComputeResultKey(std::string_view content) {
+  std::string key(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const uint8_t*>(content.data()), content.size(),
+         reinterpret_cast<uint8_t*>(key.data()));
+  return key;
+}
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
@@ -57,15 +65,11 @@ void JobQueue::EnableFileCollection(bool includes_temporary_files) {
 
 void JobQueue::SetProgram(JobParent& parent, uint64_t batch_base_count) {
   parent_ = &parent;
-  const uint32_t clone_count = options_.fork_options.clone_count;
   const uint64_t batch_bytes = kBatchesPerClone * batch_base_count;
   queue_options_.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
                          task_protocol::kAwaitConfirmationFlag |
                          task_protocol::kResetIfAbandonedFlag;
-  // The tasks of a sorted job leave their runs in their clones.
-  if (options_.is_sorted) queue_options_.flags |= FF_TASK_QUEUE_KEEP_IDLE_CLONES;
   queue_options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
-  max_retained_bytes_ = kRetentionFactor * clone_count * queue_options_.max_input_bytes;
   std::thread([this] { FailJob(ReceiveTasks()); }).detach();
 }
 
@@ -138,8 +142,14 @@ void JobQueue::AttachFork(const std::string& fork_id, JobCallback<QueueResult> o
 
 void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   const PendingTask& task = pending_tasks_.at(task_id);
-  driver_.RunOnWorker(std::move(on_finish), std::bind_front(&JobQueue::SendPayload, this, handle_,
-                                                            task.task_class, task.payload));
+  PendingTask copy{
+      .task_class = task.task_class, .payload = task.payload, .settings = task.settings};
+  *copy.settings.mutable_excluded_worker_ids() = settings_.excluded_worker_ids();
+  if (task.task_class.kind == TaskKind::kAlign) {
+    *copy.settings.mutable_parent_output() = settings_.parent_output();
+  }
+  driver_.RunOnWorker(std::move(on_finish),
+                      std::bind_front(&JobQueue::SendPayload, this, handle_, std::move(copy)));
 }
 
 void JobQueue::SendEndOfTasks(JobCallback<QueueResult> on_finish) {
@@ -147,25 +157,48 @@ void JobQueue::SendEndOfTasks(JobCallback<QueueResult> on_finish) {
                       [handle = handle_] { return MakeQueueResult(ff_close_tasks(handle.get())); });
 }
 
-QueueResult JobQueue::SendPayload(const Handle& handle, TaskClass task_class,
-                                  const TaskPayload& payload) const {
-  std::vector<iovec> parts;
-  parts.reserve(payload.parts.size() + 1);
-  if (!collection_request_.empty()) {
-    parts.push_back({const_cast<char*>(collection_request_.data()), collection_request_.size()});
-  }
-  for (const std::string_view part : payload.parts) {
+QueueResult JobQueue::SendPayload(const Handle& handle, const PendingTask& task) const {
+  proto::TaskInput input;
+  proto::JobSettings& settings = *input.mutable_job() = task.settings;
+  settings.set_file_token(storage_->GetLease().GetClient().GetToken());
+  *settings.mutable_credentials() = storage_->GetCredentials();
+  std::string prefix = collection_request_ + input.SerializeAsString();
+  std::vector<iovec> parts{{prefix.data(), prefix.size()}};
+  for (const std::string_view part : task.payload.parts) {
     parts.push_back({const_cast<char*>(part.data()), part.size()});
   }
-  return MakeQueueResult(
-      ff_submit_task_of_class(handle.get(), task_class.EncodeValue(), parts.data(), parts.size()));
+  return MakeQueueResult(ff_submit_task_of_class(handle.get(), task.task_class.EncodeValue(),
+                                                 parts.data(), parts.size()));
 }
 
-void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish) {
+void JobQueue::EnableResultLogs(std::span<const std::string> hosts) {
+  logs_results_ = true;
+  JobFileLease& lease = storage_->GetLease();
+  auto results = ReadResultLogs(lease.GetClient(), hosts, kResultLogTimeout);
+  for (const auto& [key, result] : results) lease.AddHost(result.host);
+  UpdateCondition([&] { recovered_results_ = std::move(results); });
+}
+
+void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish,
+                          std::string_view content_key) {
+  PendingTask task{task_class, std::move(payload), std::move(on_finish)};
+  // Each controller has a staging file of its own.
+  if (logs_results_ && task_class.kind != TaskKind::kWrite) {
+    task.settings.set_result_key(content_key.empty() ? ComputeResultKey(task.payload.JoinParts())
+                                                     : ComputeResultKey(content_key));
+  }
   driver_.HandleEvent([&](JobController& controller) {
     if (controller.GetQueue().IsClosed()) return;
-    pending_tasks_.emplace(controller.GetQueue().AddTask(task_class.is_urgent),
-                           PendingTask{task_class, std::move(payload), std::move(on_finish)});
+    if (auto entry = recovered_results_.extract(task.settings.result_key())) {
+      const int64_t unix_us = entry.mapped().unix_us;
+      ReceivedTask result{
+          .output = std::move(entry.mapped().output),
+          .run = {.run_count = 1, .assigned_unix_us = unix_us, .finished_unix_us = unix_us}};
+      entry.mapped().host.copy(result.run.host_name, sizeof result.run.host_name - 1);
+      return std::thread(std::move(task.on_finish), std::move(result)).detach();
+    }
+    *task.settings.mutable_read_policy() = settings_.read_policy();
+    pending_tasks_.emplace(controller.GetQueue().AddTask(task_class.is_urgent), std::move(task));
   });
 }
 
@@ -208,6 +241,7 @@ absl::Status JobQueue::ReceiveTasks() {
     if (result == 0) break;
     if (result < 0) task.failure = absl::AbortedError(ff_get_last_error());
     if (result > 0) task.output.assign(buffer.get(), output.size);
+    if (result > 0) storage_->GetLease().AddHost(task.run.host_name);
     decltype(pending_tasks_)::node_type entry;
     driver_.HandleEvent([&](JobController& controller) {
       QueueController& queue = controller.GetQueue();

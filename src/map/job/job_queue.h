@@ -5,13 +5,19 @@
 
 #include "flockfork.h"
 #include "genomics/reads/task_payload.h"
+#include "job_output/result_log.h"
 #include "map/job/job_driver.h"
 #include "map/job/job_state.h"
 #include "map/job/map_job.h"
+#include "proto/map_output.pb.h"
 #include "protocol/task_class.h"
 #include "protocol/task_protocol.h"
+#include "storage/job_storage.h"
 
 namespace flockfork {
+
+// Of a program whose tasks are its own batches, a clone has this many unfinished.
+inline constexpr uint64_t kBatchesPerClone = 4;
 
 // The outcome of a task.
 struct ReceivedTask {
@@ -29,17 +35,29 @@ class JobQueue final : public QueueIo {
   JobQueue(const MapOptions& options, const AdminClient& client, JobState& state, JobDriver& driver)
       : options_(options), client_(client), state_(state), driver_(driver) {}
 
+  // Call it first.
+  void SetStorage(std::unique_ptr<JobStorage> storage) { storage_ = std::move(storage); }
+  JobStorage& GetStorage() const { return *storage_; }
+  // Call it before the first task. Workers then log their results, and each result that an earlier
+  // controller of the job has left on `hosts` finishes one equal task at once.
+  void EnableResultLogs(std::span<const std::string> hosts);
+  bool HasResultLogs() const { return logs_results_; }
+  void UpdateSettings(const std::function<void(proto::JobSettings&)>& update) {
+    UpdateCondition([&] { update(settings_); });
+  }
+
   // Call these two before OpenQueue. `batch_base_count` is as for TaskCutter.
   void SetProgram(JobParent& parent, uint64_t batch_base_count);
   // The outputs then include the tasks' files.
   void EnableFileCollection(bool includes_temporary_files);
 
   // Does not block, and can precede the fork. Unless the job fails or the tasks are closed,
-  // `on_finish` runs once, on a thread that it must not block. Tasks finish in any order.
-  void SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish);
+  // `on_finish` runs once, on a thread that it must not block. Tasks finish in any order. They are
+  // equal if they have the same `content_key`, or without one, the same payload.
+  void SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish,
+                  std::string_view content_key = {});
   // Waits for all tasks.
   absl::Status CloseTasks();
-  uint64_t GetInputLimitBytes() const { return max_retained_bytes_; }
 
   // Returns once `predicate` is true, or with the job's error. Only UpdateCondition may change what
   // `predicate` reads.
@@ -74,11 +92,11 @@ class JobQueue final : public QueueIo {
     TaskClass task_class;
     TaskPayload payload;
     TaskCallback on_finish;
+    proto::JobSettings settings;  // Those that are fixed at the submission.
   };
 
   Handle GetHandle() const;
-  QueueResult SendPayload(const Handle& handle, TaskClass task_class,
-                          const TaskPayload& payload) const;
+  QueueResult SendPayload(const Handle& handle, const PendingTask& task) const;
   absl::Status ReceiveTasks();
 
   const MapOptions& options_;
@@ -88,7 +106,8 @@ class JobQueue final : public QueueIo {
 
   JobParent* parent_ = nullptr;
   ff_task_queue_options queue_options_{};
-  uint64_t max_retained_bytes_ = 0;
+  std::unique_ptr<JobStorage> storage_;
+  bool logs_results_ = false;
   std::string collection_request_;
 
   // The driver's mutex guards these.
@@ -96,6 +115,8 @@ class JobQueue final : public QueueIo {
   ff_task_queue_address address_{};
   std::string first_fork_id_;
   std::map<uint64_t, PendingTask> pending_tasks_;
+  proto::JobSettings settings_;
+  std::map<std::string, RecoveredResult> recovered_results_;
   bool has_received_end_ = false;
 };
 

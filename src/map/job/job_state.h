@@ -19,7 +19,6 @@ struct TaskRecord {
   uint64_t input_bytes = 0;
   std::vector<LaneRange> lane_ranges;
   std::optional<double> progress_fraction;
-  bool is_last = false;
   // Set once its output is written.
   uint64_t output_bytes = 0;
   ff_task_run run{};

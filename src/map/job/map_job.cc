@@ -17,6 +17,7 @@
 #include "map/resource_failure.h"
 #include "map/stop_signals.h"
 #include "output/cleanup_process.h"
+#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -28,7 +29,7 @@ constexpr Duration kMessageTimeout = 3s;
 
 // Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
 absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
-  if (path.empty()) return false;
+  if (path.empty() || IsUrl(path)) return false;
   if (std::error_code error; std::filesystem::is_fifo(path, error)) return true;
   FF_ASSIGN_OR_RETURN(const OutputFile file, OutputFile::Create(path));
   file.Discard();
@@ -42,8 +43,7 @@ class MapJob {
       : options_(std::move(options)),
         client_(std::move(client)),
         io_(options_, client_, state_, driver_, queue_, std::move(destinations)),
-        controller_({options_.is_sorted, options_.fork_attributes.queue_timeout_ms * 1ms}, io_,
-                    queue_) {}
+        controller_({options_.fork_attributes.queue_timeout_ms * 1ms}, io_, queue_) {}
 
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     BlockStopSignals();
@@ -121,9 +121,9 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   absl::Cleanup discard_collection = [&collection] { collection->DiscardFiles(); };
   FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
-  FF_ASSIGN_OR_RETURN(
-      OutputFile output,
-      OutputFile::Create(options.output_path, /*allows_gzip=*/format != EncodingRequest::TEXT));
+  auto output = std::make_unique<OutputSink>(
+      options.output_path, DestinationOptions{.has_index = options.is_sorted}, options.credentials);
+  FF_RETURN_IF_ERROR(output->OpenOutput());
   std::move(discard_collection).Cancel();
   // Never destroyed, since its threads can stay blocked until the process exits.
   static auto* const job =

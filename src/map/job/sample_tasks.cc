@@ -2,8 +2,8 @@
 
 #include "genomics/alignments/output_decoder.h"
 #include "genomics/alignments/output_merger.h"
-#include "map/job/ordered_tasks.h"
 #include "map/job/sample_files.h"
+#include "protocol/map/task_output.h"
 
 namespace flockfork {
 namespace {
@@ -26,16 +26,18 @@ absl::Status ReadSampleOutput(const ReceivedTask& task, SampleOutput& output) {
 
 absl::StatusOr<std::vector<SampleOutput>> RunSamples(JobQueue& queue,
                                                      std::span<const InputTexts> samples) {
-  OrderedTasks tasks(queue);
-  for (const InputTexts& sample : samples) tasks.SubmitTask({}, EncodeTextPayload(sample));
-  std::vector<SampleOutput> outputs(samples.size());
-  absl::Status status;
-  // Also after a failure, since the check can go on with other samples.
-  for (SampleOutput& output : outputs) {
-    FF_ASSIGN_OR_RETURN(const ReceivedTask task, tasks.ReceiveTask());
-    status.Update(ReadSampleOutput(task, output));
+  // The callbacks can outlive this call if the job fails.
+  const auto tasks = std::make_shared<std::map<size_t, ReceivedTask>>();
+  for (size_t index = 0; index < samples.size(); ++index) {
+    queue.SubmitTask({}, EncodeTextPayload(samples[index]),
+                     [&queue, tasks, index](ReceivedTask task) {
+                       queue.UpdateCondition([&] { tasks->emplace(index, std::move(task)); });
+                     });
   }
-  FF_RETURN_IF_ERROR(status);
+  FF_RETURN_IF_ERROR(queue.WaitForCondition([&] { return tasks->size() == samples.size(); }));
+  std::vector<SampleOutput> outputs(samples.size());
+  for (const auto& [index, task] : *tasks)
+    FF_RETURN_IF_ERROR(ReadSampleOutput(task, outputs[index]));
   return outputs;
 }
 

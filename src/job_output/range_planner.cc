@@ -1,4 +1,4 @@
-#include "genomics/sort/range_planner.h"
+#include "job_output/range_planner.h"
 
 #include <cmath>
 

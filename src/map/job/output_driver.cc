@@ -1,0 +1,277 @@
+#include "map/job/output_driver.h"
+
+#include "job_output/stored_bytes.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kReadRetryInterval = 100ms;
+
+TaskPayload SerializeInput(const proto::TaskInput& input) {
+  TaskPayload payload;
+  payload.AppendPart(ShareString(input.SerializeAsString()));
+  return payload;
+}
+
+}  // namespace
+
+OutputDriver::OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
+                           OutputEncoding& encoding, OutputSink& sink,
+                           OutputAssembler::TaskConsumer consume_task)
+    : is_sorted_(options.is_sorted),
+      queue_(queue),
+      state_(state),
+      sink_(sink),
+      assembler_(encoding, sink, std::move(consume_task)),
+      controller_(options, *this) {
+  proto::ReadPolicy policy;
+  policy.set_timeout_ms(LossTracker::kInitialTimeoutMs);
+  SetReadPolicy(policy);
+}
+
+absl::Status OutputDriver::AddTask(InputTask task) {
+  // Bounds the number of tasks, each of which can have an inline output.
+  constexpr uint64_t kMinCost = 1'000'000;
+  const uint64_t cost = std::max({task.base_count, task.payload.CountBytes(), kMinCost});
+  const absl::MutexLock lock(&mutex_);
+  changed_.WaitForCondition(
+      mutex_, [this] { return controller_.CanAddTask() || !controller_.GetError().ok(); });
+  payloads_.push_back(std::move(task.payload));
+  controller_.AddTask(cost, task.is_last);
+  return controller_.GetError();
+}
+
+absl::StatusOr<OutputIndex> OutputDriver::WaitForOutput() {
+  if (is_sorted_) std::thread(&OutputDriver::ProbeHosts, this).detach();
+  absl::ReleasableMutexLock lock(&mutex_);
+  changed_.WaitForCondition(
+      mutex_, [this] { return controller_.IsComplete() || !controller_.GetError().ok(); });
+  FF_RETURN_IF_ERROR(controller_.GetError());
+  lock.Release();
+  return assembler_.FinishIndex();
+}
+
+void OutputDriver::StopOutput() {
+  HandleEvent([this] { controller_.StopOutput(absl::CancelledError()); });
+}
+
+void OutputDriver::HandleEvent(const std::function<void()>& handle_event) {
+  const absl::MutexLock lock(&mutex_);
+  handle_event();
+  changed_.NotifyAll();
+  if (controller_.GetRangeCount() == 0) return;
+  state_.UpdateValue([this](JobProgress& progress) {
+    progress.sort = {controller_.GetRangeCount(), controller_.GetAppendedRangeCount(),
+                     controller_.GetRecomputedTaskCount()};
+  });
+}
+
+void OutputDriver::StartThread(std::function<absl::Status()> operation) {
+  std::thread([this, operation = std::move(operation)] {
+    if (const absl::Status status = operation(); !status.ok()) queue_.FailJob(status);
+  }).detach();
+}
+
+TaskCallback OutputDriver::MakeTaskCallback(std::string description, SummaryCallback on_finish) {
+  return [this, description = std::move(description),
+          on_finish = std::move(on_finish)](const ReceivedTask& task) {
+    if (!task.failure.ok())
+      return queue_.FailJob(AddContext(task.failure, description + " failed"));
+    const auto summary = std::make_shared<proto::TaskSummary>();
+    if (!summary->ParseFromString(task.output)) {
+      return queue_.FailJob(absl::DataLossError(description + " has returned an invalid summary"));
+    }
+    summary->set_host(std::string(task.run.host_name));
+    HandleEvent([&] {
+      if (!summary->runs().runs().empty()) last_run_files_[summary->host()] = summary->file();
+      on_finish(summary);
+    });
+  };
+}
+
+absl::StatusOr<SharedSummary> OutputDriver::TryRead(const FileReader& read_files) {
+  while (true) {
+    JobFileLosses losses;
+    const absl::Status status = read_files({.timeout = read_timeout_, .losses = &losses});
+    if (status.ok()) return nullptr;
+    if (absl::IsDataLoss(status)) {
+      const auto summary = std::make_shared<proto::TaskSummary>();
+      *summary->mutable_failure() = DescribeFailure(status, losses);
+      return summary;
+    }
+    if (!absl::IsUnavailable(status)) return status;
+    std::this_thread::sleep_for(kReadRetryInterval);  // The queue limits the wait for the daemon.
+  }
+}
+
+// Nothing reads sorted runs before the last alignment task has finished. Those of a lost host
+// should be computed again by then.
+void OutputDriver::ProbeHosts() {
+  while (true) {
+    std::this_thread::sleep_for(kProbeInterval);
+    absl::ReleasableMutexLock lock(&mutex_);
+    if (controller_.GetRangeCount() > 0) return;
+    const SummaryCallback on_failure = controller_.StartProbe();
+    std::vector<proto::JobFileExtent> extents;
+    for (const auto& [host, file] : last_run_files_) {
+      *extents.emplace_back().mutable_file() = file;
+      extents.back().set_size_bytes(1);
+    }
+    lock.Release();
+    std::string bytes(extents.size(), '\0');
+    const SharedSummary report = TryRead([&](const JobFileReadOptions& options) {
+                                   return client_.ReadExtents(extents, bytes, options);
+                                 }).value_or(nullptr);
+    if (report == nullptr) continue;
+    HandleEvent([&] {
+      for (const auto& host : report->failure().unreachable_hosts()) last_run_files_.erase(host);
+      on_failure(report);
+    });
+  }
+}
+
+std::string OutputDriver::DescribeTask(size_t task_index) const {
+  return state_.ReadValue([task_index](const JobProgress& progress) {
+    return DescribeRecords(progress.tasks.at(task_index).lane_ranges);
+  });
+}
+
+void OutputDriver::SetReadPolicy(const proto::ReadPolicy& policy) {
+  read_timeout_ = policy.timeout_ms() * 1ms;
+  queue_.UpdateSettings([&](proto::JobSettings& job) { *job.mutable_read_policy() = policy; });
+}
+
+void OutputDriver::ExcludeWorker(uint64_t worker_id) {
+  queue_.UpdateSettings([=](proto::JobSettings& job) { job.add_excluded_worker_ids(worker_id); });
+}
+
+void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallback on_finish) {
+  const TaskCallback handle_task =
+      MakeTaskCallback("the task for " + DescribeTask(task_index), std::move(on_finish));
+  queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, payloads_[task_index],
+                    [=, this](ReceivedTask task) {
+                      state_.UpdateValue([&](JobProgress& progress) {
+                        ff_task_run& run = progress.tasks.at(task_index).run;
+                        if (is_repeat) {
+                          run.run_count += task.run.run_count;
+                        } else {
+                          run = task.run;
+                        }
+                      });
+                      handle_task(std::move(task));
+                    });
+}
+
+void OutputDriver::RunPartitionTask(proto::PartitionRequest request, SummaryCallback on_finish) {
+  proto::TaskInput input;
+  *input.mutable_partition() = std::move(request);
+  queue_.SubmitTask({TaskKind::kPartition, /*is_urgent=*/true}, SerializeInput(input),
+                    MakeTaskCallback("a partition task of --sort", std::move(on_finish)));
+}
+
+void OutputDriver::RunMergeTask(proto::MergeRequest request, const std::string& content_key,
+                                SummaryCallback on_finish) {
+  proto::TaskInput input;
+  *input.mutable_merge() = std::move(request);
+  queue_.SubmitTask({TaskKind::kMerge}, SerializeInput(input),
+                    MakeTaskCallback("a merge task of --sort", std::move(on_finish)), content_key);
+}
+
+void OutputDriver::WritePart(proto::WriteRequest request, bool is_local,
+                             SummaryCallback on_finish) {
+  *request.mutable_destination() = sink_.GetDestination();
+  if (!is_local) {
+    proto::TaskInput input;
+    *input.mutable_write() = std::move(request);
+    return queue_.SubmitTask({TaskKind::kWrite, /*is_urgent=*/true}, SerializeInput(input),
+                             MakeTaskCallback("a task that writes --output", std::move(on_finish)));
+  }
+  StartThread([this, request = std::move(request), on_finish]() -> absl::Status {
+    absl::StatusOr<std::string> bytes;
+    const auto load_part = [&](const JobFileReadOptions& options) {
+      return (bytes = LoadPart(request, client_, options)).status();
+    };
+    FF_ASSIGN_OR_RETURN(const SharedSummary report, TryRead(load_part));
+    const auto summary = std::make_shared<proto::TaskSummary>();
+    if (report != nullptr) {
+      *summary = *report;
+    } else if (const auto receipt =
+                   flockfork::WritePart(request.destination(), request.part_index(),
+                                        request.offset(), *bytes, queue_.GetStorage().GetAccess());
+               receipt.ok()) {
+      *summary->mutable_receipt() = *receipt;
+    } else {
+      *summary->mutable_failure() = DescribeFailure(receipt.status(), {});
+    }
+    HandleEvent([&] { on_finish(summary); });
+    return absl::OkStatus();
+  });
+}
+
+void OutputDriver::LoadOutput(LoadedOutput output, std::function<void(LoadedOutput)> on_finish) {
+  StartThread([this, output = std::move(output), on_finish]() mutable -> absl::Status {
+    const auto load_output = [&](const JobFileReadOptions& options) {
+      return assembler_.LoadOutput(output, client_, options);
+    };
+    FF_ASSIGN_OR_RETURN(const SharedSummary report, TryRead(load_output));
+    if (report != nullptr) output.summary = report;
+    HandleEvent([&] { on_finish(std::move(output)); });
+    return absl::OkStatus();
+  });
+}
+
+void OutputDriver::AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) {
+  StartThread([this, output = std::move(output), task_count = payloads_.size(),
+               on_finish]() mutable -> absl::Status {
+    absl::StatusOr<std::string> literal =
+        output.index < task_count ? assembler_.AppendTask(output)
+                                  : assembler_.AppendRange(output.index - task_count, output);
+    output = {};  // The next load reuses its buffer.
+    if (literal.ok()) HandleEvent([&] { on_finish(*literal); });
+    return literal.status();
+  });
+}
+
+void OutputDriver::AppendTail(std::vector<proto::PartReceipt> receipts, proto::WriteRequest tail,
+                              SummaryCallback on_finish) {
+  StartThread([=, this]() -> absl::Status {
+    absl::StatusOr<std::string> bytes;
+    const auto load_tail = [&](const JobFileReadOptions& options) {
+      return (bytes = LoadPart(tail, client_, options)).status();
+    };
+    FF_ASSIGN_OR_RETURN(SharedSummary summary, TryRead(load_tail));
+    if (summary == nullptr) {
+      sink_.SetWrittenParts(receipts);
+      FF_RETURN_IF_ERROR(sink_.WriteBytes(*bytes));
+      summary = std::make_shared<proto::TaskSummary>();
+    }
+    HandleEvent([&] { on_finish(summary); });
+    return absl::OkStatus();
+  });
+}
+
+void OutputDriver::RestartOutput(size_t index, std::function<void()> on_finish) {
+  StartThread([=, this]() -> absl::Status {
+    if (!sink_.CanRestart()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "a host was lost while the sorted output was being written to a stream, and the program "
+          "aligned %s differently when it ran again; make --output a regular file",
+          DescribeTask(index)));
+    }
+    FF_RETURN_IF_ERROR(sink_.RestartOutput());
+    HandleEvent(on_finish);
+    return absl::OkStatus();
+  });
+}
+
+void OutputDriver::RemoveFile(const proto::JobFileName& name) {
+  std::thread([this, name] { client_.RemoveFiles({&name, 1}); }).detach();
+}
+
+void OutputDriver::ReleaseInput(size_t task_index) {
+  // The destructors of its owners can block.
+  std::thread([payload = std::move(payloads_[task_index])] {}).detach();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "job_output/output_controller.h"
+#include "map/job/job_queue.h"
+#include "map/job/output_assembler.h"
+
+namespace flockfork {
+
+// Runs an OutputController with the job's queue, and a detached thread for each blocking operation.
+// It must never be destroyed. Thread-safe.
+class OutputDriver final : private OutputIo {
+ public:
+  OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
+               OutputEncoding& encoding, OutputSink& sink,
+               OutputAssembler::TaskConsumer consume_task);
+
+  // Takes the alignment tasks in their order. Waits while too many are unfinished or unwritten.
+  absl::Status AddTask(InputTask task);
+  // Returns once the sink has all outputs.
+  absl::StatusOr<OutputIndex> WaitForOutput();
+  // Starts no further operation.
+  void StopOutput();
+
+ private:
+  void SetReadPolicy(const proto::ReadPolicy& policy) override;
+  void ExcludeWorker(uint64_t worker_id) override;
+  void RunAlignTask(size_t task_index, bool is_repeat, SummaryCallback on_finish) override;
+  void RunPartitionTask(proto::PartitionRequest request, SummaryCallback on_finish) override;
+  void RunMergeTask(proto::MergeRequest request, const std::string& content_key,
+                    SummaryCallback on_finish) override;
+  void WritePart(proto::WriteRequest request, bool is_local, SummaryCallback on_finish) override;
+  void LoadOutput(LoadedOutput output, std::function<void(LoadedOutput)> on_finish) override;
+  void AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) override;
+  void AppendTail(std::vector<proto::PartReceipt> receipts, proto::WriteRequest tail,
+                  SummaryCallback on_finish) override;
+  void RestartOutput(size_t index, std::function<void()> on_finish) override;
+  void RemoveFile(const proto::JobFileName& name) override;
+  void ReleaseInput(size_t task_index) override;
+
+  using FileReader = std::function<absl::Status(const JobFileReadOptions&)>;
+
+  void HandleEvent(const std::function<void()>& handle_event);
+  // An error of `operation` fails the job.
+  void StartThread(std::function<absl::Status()> operation);
+  // `description` names the task in its error.
+  TaskCallback MakeTaskCallback(std::string description, SummaryCallback on_finish);
+  // Returns null if `read_files` succeeds, or else the summary that names the lost files.
+  absl::StatusOr<SharedSummary> TryRead(const FileReader& read_files);
+  void ProbeHosts();
+  std::string DescribeTask(size_t task_index) const;
+
+  const bool is_sorted_;
+  JobQueue& queue_;
+  JobState& state_;
+  OutputSink& sink_;
+  const JobFileClient client_ = queue_.GetStorage().GetLease().GetClient();
+  OutputAssembler assembler_;
+  std::atomic<Duration> read_timeout_;
+
+  // Guards the rest. The controller calls the methods of OutputIo with it.
+  absl::Mutex mutex_;
+  ConditionVariable changed_;
+  OutputController controller_;
+  std::deque<TaskPayload> payloads_;
+  std::map<std::string, proto::JobFileName> last_run_files_;  // By host.
+};
+
+}  // namespace flockfork
