@@ -287,6 +287,8 @@ int ff_fork_for_task_queue(const ff_fork_options* options, uint32_t flags,
 
 /* Enables ff_fork_attributes.file_time_ns. */
 #define FF_FORK_FILE_TIME 256U
+/* Enables ff_fork_attributes.initial_clone_count. */
+#define FF_FORK_INITIAL_CLONE_COUNT 512U
 
 /* A field that is 0 or NULL takes its default. */
 typedef struct {
@@ -306,6 +308,9 @@ typedef struct {
   /* With FF_FORK_FILE_TIME, served files must be unchanged since this CLOCK_REALTIME, such as the
    * start of an earlier fork whose work this one continues. Default: the fork instant. */
   int64_t file_time_ns;
+  /* With FF_FORK_INITIAL_CLONE_COUNT, an elastic fork starts at most this many clones, or
+   * min_clone_count, until its tasks need more. Default: clone_count. */
+  uint32_t initial_clone_count;
 } ff_fork_attributes;
 
 /* The general form of ff_fork. */

@@ -12,12 +12,14 @@
 #include "client/framing.h"
 #include "cluster/container_id.h"
 #include "cluster/member/member_rules.h"
+#include "images/image_session.h"
 #include "images/parent_directory.h"
 #include "maintenance/replica_repair.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
+#include "store/image_catalog.h"
 #include "store/job_catalog.h"
 #include "store/queue_store.h"
 
@@ -135,6 +137,9 @@ absl::Status AdminSession::RunOperation() {
       return SendParents();
     case Request::CALL_PARENT:
       return CallParent();
+    case Request::CALL_IMAGES:
+      return ServeImageCall(*context_.images, {connection_fd_, peer_.uid, container_id_},
+                            request_.payload());
     case Request::WRITE_PROGRESS:
       FF_RETURN_IF_ERROR(CheckForkAccess());
       return JobCatalog(context_.etcd)
@@ -372,6 +377,15 @@ absl::Status AdminSession::ChangeHost() {
         absl::StrFormat("host %s still has %d result replicas, among them one of fork %s; drain it "
                         "first, or give up results that no other host has with `flockfork remove`",
                         host_name, replicas.size(), replicas.front().fork_id));
+  }
+  FF_ASSIGN_OR_RETURN(const size_t image_count,
+                      ImageCatalog(context_.etcd).CountReplicas(host_name, GetEtcdDeadline()));
+  if (image_count > 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("host %s still has replicas of %d stored images; drain it first, or give "
+                        "up parents that no "
+                        "other host has with `flockfork remove-parent`",
+                        host_name, image_count));
   }
   return catalog.ForgetHost(host_name, GetEtcdDeadline());
 }

@@ -10,6 +10,7 @@
 #include "rpc/status.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
+#include "store/image_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -93,7 +94,9 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const auto replicas,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));
-      host.set_replica_count(replicas.size());
+      FF_ASSIGN_OR_RETURN(const size_t image_count,
+                          ImageCatalog(etcd).CountReplicas(reference.name(), GetEtcdDeadline()));
+      host.set_replica_count(replicas.size() + image_count);
     }
     *host.mutable_record() = std::move(known_host.record);
   }

@@ -58,6 +58,7 @@ absl::Status CheckAcceptsNewParent(const HostContext& context) {
 absl::Status RunParentSession(const HostContext& context, int connection_fd,
                               const PeerIdentity& peer, proto::ParentStatus parent) {
   parent.mutable_record()->set_owner_uid(peer.uid);
+  parent.mutable_record()->clear_image_id();
   *parent.mutable_record()->mutable_host() = context.registry.GetHost();
   UniqueFd socket(fcntl(connection_fd, F_DUPFD_CLOEXEC, 0));
   if (!socket.IsValid()) return MakeErrnoError("cannot duplicate descriptor %d", connection_fd);

@@ -7,6 +7,7 @@
 #include "base/thread_start.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/blocking_worker.h"
+#include "checkpoint/files/file_roots.h"
 #include "checkpoint/image_capture.h"
 #include "checkpoint/process_capture.h"
 #include "checkpoint/threads/guest_threads.h"
@@ -15,17 +16,6 @@
 
 namespace flockfork {
 namespace {
-
-// File timestamps come from a clock that advances once a tick. After this wait, a file that was
-// written before `time` is older than any that is written later.
-void WaitForFileClock(const timespec& time) {
-  constexpr Duration kMaxTickDuration = 20ms;
-  const TimePoint deadline = Clock::now() + kMaxTickDuration;
-  while (ToNanoseconds(ReadClock(CLOCK_REALTIME_COARSE)) <= ToNanoseconds(time) &&
-         Clock::now() < deadline) {
-    std::this_thread::sleep_for(200us);
-  }
-}
 
 // One pause of the guest, and the description of what it froze. A tracer thread handles the guest's
 // threads, while `worker` reads its files and memory.

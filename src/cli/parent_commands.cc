@@ -10,6 +10,8 @@ namespace {
 struct ServeArguments {
   std::string name;
   MapProgram program;
+  bool is_detached = false;
+  bool replaces_parent = false;
 };
 
 absl::Status RunServeCommand(const ServeArguments& arguments) {
@@ -17,8 +19,14 @@ absl::Status RunServeCommand(const ServeArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(program.launch_options.host_name));
   FF_RETURN_IF_ERROR(EnterHostFiles(host));
   return ServeResidentParent(
-      {arguments.name, host.admin_socket_path, program.command, program.profile_options},
+      {arguments.name, host.admin_socket_path, program.command, program.profile_options,
+       program.launch_options.clone_hosts, arguments.is_detached, arguments.replaces_parent},
       std::bind_front(ExecuteWithShim, program.launch_options));
+}
+
+absl::Status RemoveParent(const std::string& name) {
+  FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
+  return client.RemoveParent(name);
 }
 
 absl::Status ListParents(bool is_json) {
@@ -31,6 +39,8 @@ absl::Status ListParents(bool is_json) {
                     {"host", parent.record().host().name()},
                     {"image_bytes", parent.image_bytes()},
                     {"warm_host_count", parent.warm_host_count()},
+                    {"is_detached", !parent.record().image_id().empty()},
+                    {"replica_count", parent.replica_count()},
                     {"command", parent.command()}});
   }
   PrintListing(rows, is_json);
@@ -45,6 +55,11 @@ void AddParentCommands(CLI::App& app) {
       "serve",
       "Load an aligner's index once, and hold the process for `flockfork map --parent NAME`");
   serve.add_option("NAME", arguments->name, "The name of the resident parent")->required();
+  CLI::Option* const detach = serve.add_flag(
+      "--detach", arguments->is_detached, "Store the parent on the disks of two hosts, and exit");
+  serve
+      .add_flag("--replace", arguments->replaces_parent, "Replace the detached parent of this name")
+      ->needs(detach);
   AddMapProgramOptions(serve, arguments->program);
   SetHandler(serve, [arguments] { return RunServeCommand(*arguments); });
 
@@ -52,6 +67,11 @@ void AddParentCommands(CLI::App& app) {
   CLI::App& parents = *app.add_subcommand("parents", "List your resident parents");
   parents.add_flag("--json", *is_json, "Print JSON");
   SetHandler(parents, [is_json] { return ListParents(*is_json); });
+
+  CLI::App& remove = *app.add_subcommand(
+      "remove-parent", "Free a detached parent's name, and its image after its last job");
+  remove.add_option("NAME", arguments->name)->required();
+  SetHandler(remove, [arguments] { return RemoveParent(arguments->name); });
 }
 
 }  // namespace flockfork

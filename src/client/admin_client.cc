@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "client/framing.h"
+#include "proto/image_calls.pb.h"
 
 namespace flockfork {
 namespace {
@@ -183,6 +184,15 @@ absl::StatusOr<std::string> AdminClient::CallParent(const std::string& name,
   request.set_payload(payload);
   FF_ASSIGN_OR_RETURN(proto::AdminResponse response, FetchResponse(request));
   return std::move(*response.mutable_data());
+}
+
+absl::Status AdminClient::RemoveParent(const std::string& name) const {
+  proto::ImageCall call;
+  call.set_name(name);
+  call.mutable_remove_name();
+  Request request = MakeRequest(Request::CALL_IMAGES);
+  request.set_payload(call.SerializeAsString());
+  return CallDaemon(request);
 }
 
 absl::Status AdminClient::WriteProgress(const std::string& fork_id,

@@ -64,6 +64,11 @@ absl::Status ParentListener::ClaimName() {
   return absl::OkStatus();
 }
 
+uint64_t ParentListener::GetParentId() const {
+  const absl::MutexLock lock(&mutex_);
+  return status_.record().parent_id();
+}
+
 void ParentListener::AnnounceProcess(pid_t pid, uint64_t image_bytes) {
   const absl::MutexLock lock(&mutex_);
   status_.set_pid(pid);

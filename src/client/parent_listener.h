@@ -27,6 +27,8 @@ class ParentListener {
   // Returns AlreadyExists if the name is in use. Starts no thread.
   absl::Status ClaimName();
 
+  uint64_t GetParentId() const;
+
   // Makes `flockfork parents` list the parent.
   void AnnounceProcess(pid_t pid, uint64_t image_bytes);
 

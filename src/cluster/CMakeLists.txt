@@ -1,11 +1,12 @@
 # Separate, so that a fuzzer links it without gRPC.
 flockfork_add_library(guest_error
-  SOURCES guest_error.cc LIBRARIES absl::cord ff_base ff_records_proto)
+  SOURCES guest_error.cc launch/fork_request.cc
+  LIBRARIES absl::cord ff_base ff_records_proto ff_slurm)
 
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
 list(FILTER library_sources EXCLUDE REGEX "_test\\.cc$|/testing/")
-list(REMOVE_ITEM library_sources guest_error.cc)
+list(REMOVE_ITEM library_sources guest_error.cc launch/fork_request.cc)
 flockfork_add_library(cluster
   SOURCES ${library_sources}
   LIBRARIES ff_checkpoint ff_config ff_control_proto ff_file_service_proto ff_files

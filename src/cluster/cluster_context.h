@@ -17,6 +17,7 @@ class HostRegistry;
 class Pager;
 class ParentHistory;
 class ResultService;
+class RetainedImages;
 struct DaemonConfig;
 
 // The deadline of a store call that its caller repeats, or whose failure it can report.
@@ -36,8 +37,9 @@ struct ClusterContext {
   ParentHistory& parent_history;
   ResultService& results;
   ForkQueue& queue;
-  HostCgroups* cgroups = nullptr;  // Null if clones have no limits.
-  FileService* files = nullptr;    // Null if clones have the files of this host.
+  HostCgroups* cgroups = nullptr;             // Null if clones have no limits.
+  FileService* files = nullptr;               // Null if clones have the files of this host.
+  RetainedImages* retained_images = nullptr;  // Only GuestFork needs it.
 };
 
 }  // namespace flockfork

@@ -16,6 +16,7 @@
 #include "cluster/container_id.h"
 #include "cluster/files/file_service.h"
 #include "cluster/host/control_service.h"
+#include "cluster/launch/retained_images.h"
 #include "cluster/placement/image_publisher.h"
 #include "cluster/placement/live_placement.h"
 #include "cluster/placement/parent_history.h"
@@ -27,6 +28,8 @@
 #include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
 #include "etcd_member/etcd_quota.h"
+#include "images/image_repair.h"
+#include "images/image_service.h"
 #include "images/parent_service.h"
 #include "memory/clone_userfaultfds.h"
 #include "process/platform.h"
@@ -196,11 +199,12 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       [&cgroups] { return cgroups != nullptr ? cgroups->GetUnreservedBytes() : 0; });
   cgroups = EnableCloneLimits(cgroup_subtree, config, *pager, admission);
   ParentHistory parent_history;
+  RetainedImages retained_images(parent_history);
   ForkQueue queue(*etcd, *registry, hosts);
   FileService files(config, this_host, *data_directory, *channels);
   const ClusterContext context{config,  this_host, admission,       *channels, forks,
                                hosts,   *registry, *data_directory, *pager,    parent_history,
-                               results, queue,     cgroups.get(),   &files};
+                               results, queue,     cgroups.get(),   &files,    &retained_images};
   ForkTable table(context);
   JobFileService job_files(context, table);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
@@ -211,19 +215,23 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });
+  ImageService images(context, table);
+  ImageRepair image_repair(context);
+  AdminOptions admin_options = MakeAdminOptions(config, *pager, table);
+  admin_options.duties.pool_duties["image repair"] =
+      std::bind_front(&ImageRepair::RunPass, &image_repair);
 
   const auto parent_recovery =
       std::async(std::launch::async, [&] { RecoverAllParents(context, table); });
   parent_recovery.wait_for(200ms);  // Usually enough for the recent forks, which come first.
 
   const auto serve = [&]() -> absl::Status {
-    const auto admin_server =
-        AdminServer::Start({*etcd, *channels, *registry, hosts, *data_directory, parents},
-                           MakeAdminOptions(config, *pager, table));
+    const auto admin_server = AdminServer::Start(
+        {*etcd, *channels, *registry, hosts, *data_directory, parents, &images}, admin_options);
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
-        {&control, &parents, &results.GetRpcService(), &files.GetRpcService(),
+        {&control, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
          &job_files.GetRpcService()},
         [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();

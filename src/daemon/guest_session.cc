@@ -147,15 +147,21 @@ class GuestSession {
     return status.ok() ? connection_.SendReply() : status;
   }
 
-  absl::Status SendGrant(const MemberIdentity& identity) {
-    return connection_.SendReply(0, AsBytes(MakeForkGrantReply(identity, context_.config).grant));
+  absl::Status SendGrant(const MemberIdentity& identity, int64_t value = 0) {
+    return connection_.SendReply(value,
+                                 AsBytes(MakeForkGrantReply(identity, context_.config).grant));
   }
 
   absl::Status ServeFork() {
     FF_ASSIGN_OR_RETURN(ForkRequest request, connection_.ReceiveForkRequest());
     const guest_protocol::ForkArguments arguments = request.arguments;
     GuestFork guest_fork(context_, table_, guest_, std::move(request));
-    FF_RETURN_IF_ERROR(SendGrant({.fork_id = guest_fork.GetForkId()}));
+    FF_RETURN_IF_ERROR(
+        SendGrant({.fork_id = guest_fork.GetForkId()},
+                  guest_fork.HasRetainedImage() ? guest_protocol::kHasRetainedImage : 0));
+    if ((arguments.flags & guest_protocol::kCaptureOnly) != 0) {
+      return ReplyIfOk(guest_fork.CaptureWithoutLaunch(connection_.GetFd()));
+    }
     const auto return_to_parent = [&](const MemberIdentity& parent) {
       if (arguments.task_queue_id != 0 && context_.this_host.name() == arguments.task_host_name) {
         tasks_.AttachFork(arguments.task_queue_id, parent.fork_id, guest_.uid);

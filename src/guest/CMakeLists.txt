@@ -6,11 +6,11 @@ set(guest_compile_options -fno-exceptions -fno-rtti -fno-threadsafe-statics)
 # `flockfork map` and its worker link these too.
 set(call_sources
   cluster_calls.cc cluster_handle.cc consumer_task_calls.cc daemon_connection.cc exit_report.cc
-  clone_task_calls.cc last_error.cc process_calls.cc task_sessions.cc)
+  clone_task_calls.cc fork_arguments.cc last_error.cc process_calls.cc task_sessions.cc)
 flockfork_add_library(guest_calls SOURCES ${call_sources} LIBRARIES ff_base)
 
 add_library(flockfork SHARED ${call_sources}
-  capture_child.cc clone_model.cc file_output.cc fork.cc fork_arguments.cc fork_handlers.cc
+  capture_child.cc clone_model.cc file_output.cc fork.cc fork_handlers.cc
   futex_retry.cc hints.cc image_advice.cc own_mappings.cc random_generators.cc split_remap.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>

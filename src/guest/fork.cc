@@ -95,13 +95,18 @@ class ForkExchange {
     if (error != 0) return error;
     // Under the lock, or the clones of the next fork could take the handle for their own.
     handle = MakeHandle(grant_);
-    if (grant_.member_id == guest_protocol::kParentId) RecordParentHandleOpened(grant_.fork_id);
+    if (grant_.member_id == guest_protocol::kParentId && !IsCaptureOnly()) {
+      RecordParentHandleOpened(grant_.fork_id);
+    }
     return 0;
   }
 
  private:
+  bool IsCaptureOnly() const { return (arguments_.flags & guest_protocol::kCaptureOnly) != 0; }
+
   int RunSteps() {
     if (const int error = RequestFork(); error != 0) return error;
+    if (connection_.GetReply().value == guest_protocol::kHasRetainedImage) return FinishInParent();
     const bool captures_child = (arguments_.flags & guest_protocol::kCallingThread) != 0;
     // See ParentPause. After a timeout, the wait for the child fails.
     if (captures_child) connection_.WaitUntilReadable(deadline_.Extend(kReplyGraceMs));
@@ -224,6 +229,7 @@ class ForkExchange {
     if (const int error = connection_.ReceiveReply(deadline_.Extend(kReplyGraceMs)); error != 0) {
       return error;
     }
+    if (IsCaptureOnly()) return 0;
     const int error = ReceiveParentGrant();
     return error != 0 && connection_.IsBroken() ? ResolveFork() : error;
   }

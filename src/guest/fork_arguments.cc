@@ -82,6 +82,9 @@ guest_protocol::ForkArguments MakeForkArguments(const ff_fork_options& options,
       .queue_timeout_ms = attributes.queue_timeout_ms};
   arguments.calling_tid = gettid();
   if ((attributes.flags & FF_FORK_FILE_TIME) != 0) arguments.file_time_ns = attributes.file_time_ns;
+  if ((attributes.flags & FF_FORK_INITIAL_CLONE_COUNT) != 0) {
+    arguments.initial_clone_count = attributes.initial_clone_count;
+  }
   arguments.clone_hosts_bytes = MeasureCloneHosts(attributes.clone_hosts);
   if (attributes.label != nullptr) {
     std::strncpy(arguments.label, attributes.label, sizeof arguments.label - 1);

@@ -1,2 +1,3 @@
 flockfork_list_sources(sources test_sources)
-flockfork_add_library(images SOURCES ${sources} LIBRARIES ff_client ff_parents_proto ff_results)
+flockfork_add_library(images
+  SOURCES ${sources} LIBRARIES ff_client ff_cluster ff_image_service_proto ff_parents_proto)

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "client/parent_limits.h"
+#include "images/image_session.h"
 #include "proto/parents.grpc.pb.h"
 #include "rpc/status.h"
 
@@ -20,20 +21,33 @@ std::string DescribeRecord(const proto::ParentRecord& record) {
 
 }  // namespace
 
+absl::Status MakeNameInUseError(const proto::ParentRecord& holder) {
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "the name \"%s\" is already in use by %s or choose another name", holder.name(),
+      IsDetached(holder)
+          ? "a detached parent; use --detach --replace, run `flockfork remove-parent`"
+          : "a resident parent on " + holder.host().name() + "; stop that `flockfork serve`"));
+}
+
+absl::Status MakeParentNotFoundError(uid_t owner_uid, const std::string& name) {
+  return absl::NotFoundError(absl::StrFormat(
+      "uid %d has no resident parent \"%s\"; start it with `flockfork serve`, or see `flockfork "
+      "parents`",
+      owner_uid, name));
+}
+
 absl::Status ParentDirectory::ClaimName(const proto::ParentRecord& record) {
   const TimePoint deadline = Clock::now() + kUnreachableHostTimeout;
   while (true) {
     FF_ASSIGN_OR_RETURN(const ParentCatalog::Entry entry,
                         catalog_.ReadEntry(record.owner_uid(), record.name(), GetEtcdDeadline()));
+    if (IsDetached(entry.record)) return MakeNameInUseError(entry.record);
     if (entry.revision != 0 && entry.record.parent_id() != record.parent_id()) {
       const absl::Status status = ProbeParent(entry.record).status();
       const bool is_unknown =
           !status.ok() && !absl::IsNotFound(status) && MayHoldLease(entry.record.host());
       if (status.ok() || (is_unknown && Clock::now() >= deadline)) {
-        return absl::AlreadyExistsError(absl::StrFormat(
-            "the name \"%s\" is already in use by a resident parent on %s; stop that `flockfork "
-            "serve` or choose another name",
-            record.name(), entry.record.host().name()));
+        return MakeNameInUseError(entry.record);
       }
       if (is_unknown) {
         std::this_thread::sleep_for(kParentReconnectInterval);
@@ -51,10 +65,18 @@ absl::StatusOr<std::vector<proto::ParentStatus>> ParentDirectory::ListParents(
   const auto owner_uid = caller.uid == 0 ? std::nullopt : std::optional(caller.uid);
   FF_ASSIGN_OR_RETURN(const auto records, catalog_.ListRecords(owner_uid, GetEtcdDeadline()));
   std::vector<proto::ParentStatus> parents(records.size());
+  std::vector<absl::Status> statuses(records.size());
   RunInParallel(records.size(), kConcurrentProbeCount, [&](size_t index) {
-    parents[index] = ProbeParent(records[index]).value_or(proto::ParentStatus());
+    const proto::ParentRecord& record = records[index];
+    auto parent =
+        IsDetached(record) ? DescribeDetachedParent(*context_.images, record) : ProbeParent(record);
+    if (IsDetached(record)) statuses[index] = parent.status();
+    if (parent.ok()) parents[index] = *std::move(parent);
   });
-  std::erase_if(parents, [](const proto::ParentStatus& parent) { return parent.pid() == 0; });
+  for (const absl::Status& status : statuses) FF_RETURN_IF_ERROR(status);
+  std::erase_if(parents, [](const proto::ParentStatus& parent) {
+    return parent.pid() == 0 && !IsDetached(parent.record());
+  });
   return parents;
 }
 
@@ -103,7 +125,7 @@ absl::StatusOr<proto::ParentRecord> ParentDirectory::FindParent(uid_t owner_uid,
   while (true) {
     FF_ASSIGN_OR_RETURN(const ParentCatalog::Entry entry,
                         catalog_.ReadEntry(owner_uid, name, GetEtcdDeadline()));
-    if (entry.revision == 0) break;
+    if (entry.revision == 0 || IsDetached(entry.record)) break;
     const absl::StatusOr<proto::ParentStatus> parent = ProbeParent(entry.record);
     if (parent.ok()) return parent->record();
     if (absl::IsNotFound(parent.status())) break;
@@ -117,10 +139,7 @@ absl::StatusOr<proto::ParentRecord> ParentDirectory::FindParent(uid_t owner_uid,
     }
     std::this_thread::sleep_for(kParentReconnectInterval);
   }
-  return absl::NotFoundError(absl::StrFormat(
-      "uid %d has no resident parent \"%s\"; start it with `flockfork serve`, or see `flockfork "
-      "parents`",
-      owner_uid, name));
+  return MakeParentNotFoundError(owner_uid, name);
 }
 
 bool ParentDirectory::MayHoldLease(const proto::HostReference& host) const {

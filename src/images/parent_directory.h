@@ -10,8 +10,11 @@
 
 namespace flockfork {
 
-// The resident parents of the whole pool. etcd maps a name to a host, and that host is asked
-// whether the parent exists, so neither a restart nor an expired lease has to be recorded.
+absl::Status MakeNameInUseError(const proto::ParentRecord& holder);
+absl::Status MakeParentNotFoundError(uid_t owner_uid, const std::string& name);
+
+// The resident parents of the whole pool. etcd maps an attached one to a host, and that host is
+// asked whether the parent exists, so neither a restart nor an expired lease has to be recorded.
 class ParentDirectory {
  public:
   explicit ParentDirectory(const HostContext& context)

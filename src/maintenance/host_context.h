@@ -17,6 +17,7 @@
 
 namespace flockfork {
 
+class ImageService;
 class ParentService;
 
 // The limit for each step of an administrative operation. It covers an election in etcd.
@@ -35,6 +36,7 @@ struct HostContext {
   HostDirectory& hosts;
   DataDirectory& data_directory;
   ParentService& parents;
+  ImageService* images = nullptr;  // Null only in tests.
   std::shared_ptr<ReadBalancer> read_balancer = std::make_shared<ReadBalancer>();
 };
 

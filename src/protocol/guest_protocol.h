@@ -31,7 +31,8 @@ inline constexpr size_t kForkIdCapacity = 32;  // Includes the terminating NUL.
 enum class Operation : uint32_t {
   // Payload: ForkArguments, the scratch and the prefetch AddressRanges, and the clone hosts. Any
   // reply below can be an error instead, which ends the exchange.
-  //   1. The daemon replies with a ForkGrant that has only fork_id set.
+  //   1. The daemon replies with a ForkGrant that has only fork_id set. The value
+  //      kHasRetainedImage skips step 2.
   //   2. The guest runs RunCheckpointAgent on the connection. With kCallingThread, a child of the
   //      guest does, after it has identified itself by echoing one byte of the daemon. The guest
   //      forks once that byte has arrived.
@@ -117,6 +118,7 @@ inline constexpr uint64_t kIsPoll = 1;
 // The guest has acknowledged kArrivalProposal in an earlier call with kIsPoll.
 inline constexpr uint64_t kMayHaveArrived = 2;
 inline constexpr int64_t kArrivalProposal = 1;
+inline constexpr int64_t kHasRetainedImage = 1;
 
 enum class FileRuleKind : char { kTemporaryDirectory = 'T', kLogPattern = 'L', kAdvice = 'A' };
 
@@ -157,8 +159,16 @@ inline constexpr uint32_t kCallingThread = 16;
 // Not in flockfork.h. For a job that forks again, and for the jobs of a resident parent.
 inline constexpr uint32_t kIgnoreDrain = 64;
 inline constexpr uint32_t kFileTime = 256;
+inline constexpr uint32_t kInitialCloneCount = 512;
+// Not in flockfork.h, like the next. The guest does not run between its forks, so the daemon keeps
+// its image, and launches that for later calls with this flag.
+inline constexpr uint32_t kRetainImage = 1024;
+// Captures and retains the image, and launches nothing. The exchange ends with the reply of step 3,
+// and the fork_id of step 1 is the ID of the capture.
+inline constexpr uint32_t kCaptureOnly = 2048;
 inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors |
-                                          kElastic | kCallingThread | kIgnoreDrain | kFileTime;
+                                          kElastic | kCallingThread | kIgnoreDrain | kFileTime |
+                                          kInitialCloneCount | kRetainImage | kCaptureOnly;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {
@@ -180,6 +190,7 @@ struct ForkArguments {
   uint64_t task_queue_id = 0;
   char task_host_name[64] = {};
   uint64_t query_trampoline_address = 0;  // See ParentPause.
+  uint64_t initial_clone_count = 0;
 };
 
 struct ForkGrant {

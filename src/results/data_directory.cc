@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "base/text_file.h"
 #include "base/time.h"
+#include "store/image_catalog.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -26,6 +27,7 @@ constexpr char kInitialFormatVersion[] = "2";
 constexpr char kFormatFileName[] = "format-version";
 constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
+constexpr char kImagesName[] = "images";
 constexpr char kTemporaryName[] = "temporary";
 constexpr char kQuarantineName[] = "quarantine";
 // For the directory, the log and the result of a clone that has been admitted.
@@ -240,6 +242,7 @@ absl::StatusOr<TemporaryFile> DataDirectory::CreateFile() const {
 absl::Status DataDirectory::PublishFile(const TemporaryFile& file, const std::string& fork_id,
                                         const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
+  if (IsImageId(fork_id)) FF_RETURN_IF_ERROR(CreateDirectory(fork_path.parent_path()));
   FF_RETURN_IF_ERROR(CreateDirectory(fork_path));
   const absl::MutexLock lock(&confirmation_mutex_);
   CancelDeletions({fork_id, file_name});
@@ -265,7 +268,8 @@ absl::Status DataDirectory::ConfirmFile(const std::string& fork_id,
 absl::Status DataDirectory::SyncNames(const std::string& fork_id) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
   FF_RETURN_IF_ERROR(SyncDirectory(fork_path));
-  return SyncDirectory(path_ / kForksName);
+  if (IsImageId(fork_id)) FF_RETURN_IF_ERROR(SyncDirectory(path_));
+  return SyncDirectory(fork_path.parent_path());
 }
 
 absl::StatusOr<UniqueFd> DataDirectory::OpenFile(const std::string& fork_id,
@@ -278,6 +282,10 @@ absl::StatusOr<UniqueFd> DataDirectory::OpenFile(const std::string& fork_id,
 
 std::vector<DataDirectory::Entry> DataDirectory::ListForks() const {
   return ListEntries(path_ / kForksName);
+}
+
+std::vector<DataDirectory::Entry> DataDirectory::ListImages() const {
+  return ListEntries(path_ / kImagesName);
 }
 
 std::vector<DataDirectory::Entry> DataDirectory::ListFiles(const std::string& fork_id) const {
@@ -346,7 +354,16 @@ std::vector<fs::path> DataDirectory::ListQuarantinedFiles() const {
 
 void DataDirectory::ReportDamage(FileKey file) const {
   const absl::MutexLock lock(&mutex_);
-  if (damaged_files_.size() < kMaxDamageReports) damaged_files_.insert(std::move(file));
+  if (IsImageId(file.first)) {
+    damaged_image_ids_.insert(file.first);
+  } else if (damaged_files_.size() < kMaxDamageReports) {
+    damaged_files_.insert(std::move(file));
+  }
+}
+
+std::set<std::string> DataDirectory::TakeDamagedImageIds() const {
+  const absl::MutexLock lock(&mutex_);
+  return std::exchange(damaged_image_ids_, {});
 }
 
 std::set<DataDirectory::FileKey> DataDirectory::TakeDamageReports() const {
@@ -365,6 +382,7 @@ absl::Status DataDirectory::WriteMetadataFile(const std::string& file_name,
 }
 
 absl::StatusOr<fs::path> DataDirectory::GetForkPath(const std::string& fork_id) const {
+  if (IsImageId(fork_id)) return path_ / kImagesName / fork_id;
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
   return path_ / kForksName / fork_id;
 }

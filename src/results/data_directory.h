@@ -35,7 +35,8 @@ class TemporaryFile {
   UniqueFd fd_;
 };
 
-// One host's results and logs, in one directory for each fork. Thread-safe.
+// One host's results and logs, in one directory for each fork. Each `fork_id` can also be the ID
+// of a stored image. Thread-safe.
 class DataDirectory {
  public:
   // Creates `path` if necessary. Fails if it has another format version or another process uses it.
@@ -87,6 +88,7 @@ class DataDirectory {
   };
   absl::StatusOr<std::filesystem::path> GetForkPath(const std::string& fork_id) const;
   std::vector<Entry> ListForks() const;
+  std::vector<Entry> ListImages() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
   // Deletes the file if `is_obsolete` returns true, unless it was published or confirmed during
@@ -105,8 +107,9 @@ class DataDirectory {
   // Tells the disk audit that a read has found a file corrupt or missing.
   using FileKey = ChunkHashCache::FileKey;
   void ReportDamage(FileKey file) const;
-  // Returns and forgets the reports.
+  // These return and forget the reports about forks, and those about images.
   std::set<FileKey> TakeDamageReports() const;
+  std::set<std::string> TakeDamagedImageIds() const;
 
   ChunkHashCache& GetChunkHashCache() const { return chunk_hashes_; }
 
@@ -130,6 +133,7 @@ class DataDirectory {
   mutable std::multimap<FileKey, bool> pending_deletions_ ABSL_GUARDED_BY(confirmation_mutex_);
   mutable absl::Mutex mutex_;
   mutable std::set<FileKey> damaged_files_ ABSL_GUARDED_BY(mutex_);
+  mutable std::set<std::string> damaged_image_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

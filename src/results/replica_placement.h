@@ -36,10 +36,11 @@ class ReplicaPlacement {
   absl::Status ReplaceHost(const proto::ResultReference& result, const std::string& old_name,
                            const std::string& new_name);
 
- private:
-  // Returns the name of the host that has taken the copy.
+  // The first step of MoveReplica. Returns the name of the host that has taken the copy.
   absl::StatusOr<std::string> CopyToTarget(const proto::ResultReference& result,
                                            const std::string& host_name, MoveReason reason);
+
+ private:
   absl::StatusOr<std::vector<proto::HostRecord>> ListTargets(const proto::ResultRecord& record,
                                                              const std::string& host_name,
                                                              MoveReason reason) const;

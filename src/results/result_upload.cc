@@ -10,6 +10,7 @@
 #include "results/encoding_pipeline.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
+#include "store/image_catalog.h"
 
 namespace flockfork {
 
@@ -34,7 +35,6 @@ namespace {
 
 // With one destination open, further tries delay the stream for little gain.
 constexpr int kMaxOpenFailures = 3;
-constexpr Duration kRefusalTimeout = 60s;
 constexpr Duration kRetryDelay = 500ms;
 
 class LocalDestination : public ResultUpload::Destination {
@@ -91,6 +91,15 @@ class RemoteDestination : public ResultUpload::Destination {
   TimedStream<proto::WriteReplicaRequest, proto::ResultRecord> stream_;
   proto::WriteReplicaRequest request_;
 };
+
+// A result cannot be made again, but a user who stores an image waits for the answer.
+Duration GetRefusalTimeout(const proto::CloneKey& key) {
+  return IsImageId(key.fork_id()) ? 2s : 60s;
+}
+
+std::string GetContentName(const proto::CloneKey& key) {
+  return IsImageId(key.fork_id()) ? "image" : "result";
+}
 
 // A partition or a lack of descriptors ends by itself, but a full disk or a lost source does not.
 bool IsTransient(const absl::Status& status) {
@@ -170,7 +179,7 @@ absl::Status ResultUpload::StreamInput(const ResultReader& read) {
 }
 
 void ResultUpload::OpenDestinations() {
-  const TimePoint deadline = Clock::now() + kRefusalTimeout;
+  const TimePoint deadline = Clock::now() + GetRefusalTimeout(result_.key());
   do {
     tried_host_names_.clear();
     has_transient_failure_ = false;
@@ -216,7 +225,7 @@ absl::Status ResultUpload::ApplyToDestinations(
   });
   if (stop_token_.stop_requested()) return absl::CancelledError("the commit was canceled");
   if (!destinations_.empty()) return absl::OkStatus();
-  return AddContext(last_failure_, "no host can store the result");
+  return AddContext(last_failure_, "no host can store the " + GetContentName(result_.key()));
 }
 
 absl::Status ResultUpload::CommitDestinations() {
@@ -234,7 +243,7 @@ absl::Status ResultUpload::CommitDestinations() {
 absl::Status ResultUpload::AddMissingReplica() {
   if (result_.record().replica_hosts_size() == kReplicaCount) return absl::OkStatus();
   const std::string source_name = result_.record().replica_hosts(0);
-  const TimePoint refusal_deadline = Clock::now() + kRefusalTimeout;
+  const TimePoint refusal_deadline = Clock::now() + GetRefusalTimeout(result_.key());
   do {
     std::vector<proto::HostReference> hosts = get_candidates_(CandidateScope::kPool);
     has_transient_failure_ = hosts.empty();
@@ -256,7 +265,8 @@ absl::Status ResultUpload::AddMissingReplica() {
     }
     if (!(has_transient_failure_ && source_name == host_name_) &&
         Clock::now() >= refusal_deadline) {
-      return AddContext(last_failure_, "no second host can store the result");
+      return AddContext(last_failure_,
+                        "no second host can store the " + GetContentName(result_.key()));
     }
   } while (SleepUnlessStopped(kRetryDelay, stop_token_));
   return absl::CancelledError("the commit was canceled");

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "proto/index.pb.h"
 #include "store/schema.h"
 
 namespace flockfork {
@@ -74,6 +75,16 @@ absl::StatusOr<std::vector<ImageCatalog::Entry>> ImageCatalog::ListEntries(TimeP
   return entries;
 }
 
+absl::StatusOr<size_t> ImageCatalog::CountReplicas(const std::string& host_name,
+                                                   TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const std::vector<Entry> entries, ListEntries(deadline));
+  return std::ranges::count_if(entries, [&](const Entry& entry) {
+    return std::ranges::any_of(entry.record.parts(), [&](const proto::ResultRecord& part) {
+      return std::ranges::count(part.replica_hosts(), host_name) > 0;
+    });
+  });
+}
+
 absl::Status ImageCatalog::UpdateRecord(const Entry& entry, TimePoint deadline) {
   const std::string& image_id = entry.record.image_id();
   const std::string key = kRecordPrefix + image_id;
@@ -101,7 +112,14 @@ absl::StatusOr<bool> ImageCatalog::DeleteImageIfUnpinned(const std::string& imag
       RequireRevision(last_pin_key, GetFirstEntry(result.response, 0).mod_revision());
   *request.add_on_success() = MakeDelete(kRecordPrefix + image_id);
   *request.add_on_success() = MakeDelete(last_pin_key);
+  *request.add_on_success() = MakeRecordPut(kTombstonePrefix + image_id, proto::ForkTombstone());
   return RunTransaction(request, deadline);
+}
+
+absl::StatusOr<bool> ImageCatalog::HasTombstone(const std::string& image_id, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range,
+                      etcd_.ReadRange(MakeKeyRead(kTombstonePrefix + image_id), deadline));
+  return !range.entries().empty();
 }
 
 absl::Status ImageCatalog::AddPin(const std::string& image_id, uid_t owner_uid,

@@ -35,10 +35,14 @@ class ImageCatalog {
   absl::StatusOr<Entry> ReadEntry(const std::string& image_id, TimePoint deadline);
   // Omits corrupt records.
   absl::StatusOr<std::vector<Entry>> ListEntries(TimePoint deadline);
+  // Returns the number of images that list a replica on `host_name`.
+  absl::StatusOr<size_t> CountReplicas(const std::string& host_name, TimePoint deadline);
   // Returns Aborted unless the record still has the revision of `entry`.
   absl::Status UpdateRecord(const Entry& entry, TimePoint deadline);
   // Returns whether the image is gone.
   absl::StatusOr<bool> DeleteImageIfUnpinned(const std::string& image_id, TimePoint deadline);
+  // Tells a recent deletion from the loss of a record in a restore of etcd.
+  absl::StatusOr<bool> HasTombstone(const std::string& image_id, TimePoint deadline);
 
   // `pin_name` has no slash, and is not "name". Returns NotFound unless `owner_uid` has the image.
   // The pin ends with `lease_id`, unless that is 0.

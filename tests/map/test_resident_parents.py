@@ -1,6 +1,5 @@
 """`flockfork serve`, `parents` and `map --parent`, and a job in `top` and `report`."""
 
-import gzip
 import json
 import os
 import re
@@ -13,88 +12,9 @@ from pathlib import Path
 
 import pytest
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path, wait_until
-from map_jobs import ALIGNERS, READ_COUNT, MapJob, generate_reads, get_aligner_command
-
-MATES = generate_reads()
-CLONE_COUNT = 2
-# Prints its index for each read. The last task waits for as long as the file "gate" exists, and
-# then reads memory that no other task has touched.
-SCRIPT = f"""
-import os, sys, time, zlib
-with open("index") as file:
-    index = file.read()
-table = os.urandom(8 << 20)
-checksum = zlib.crc32(table)
-for name in open(sys.argv[1]).read().split()[::4]:
-    if name == "@read{READ_COUNT - 1}/1":
-        while os.path.exists("gate"):
-            time.sleep(0.02)
-        assert zlib.crc32(table) == checksum
-    print(name, index)
-"""
-PROGRAM = [sys.executable, "-c", SCRIPT, "{}"]
-EXPECTED_OUTPUT = "".join(f"@read{index}/1 one\n" for index in range(READ_COUNT))
-
-
-class Client:
-    """The commands of one user for one parent name."""
-
-    def __init__(self, pool, directory, **popen_options):
-        self.pool = pool
-        self.directory = directory
-        self.name = directory.name
-        self.options = {"cwd": directory, **popen_options}
-        (directory / "index").write_text("one")
-        (directory / "reads.fq.gz").write_bytes(gzip.compress("".join(MATES[0]).encode()))
-
-    def start_parent(self, host="host0", command=PROGRAM, options=()):
-        return self.pool.start_command(
-            "serve", self.name, "--host", host, *options, "--", *command, **self.options
-        )
-
-    def start_ready_parent(self, **options):
-        process = self.start_parent(**options)
-        assert process.stdout.readline() == "ready\n", process.communicate()
-        return process
-
-    def start_job(self, *options, inputs=("reads.fq.gz",)):
-        return self.pool.start_command(
-            *("map", "--parent", self.name, "--clones", CLONE_COUNT, "--output=-"),
-            *("--fork-timeout-ms=60000", *(f"--input={path}" for path in inputs), *options),
-            **self.options,
-        )
-
-    def start_gated_job(self, *options):
-        """Returns the job and its row in `flockfork top`, once it has written some reads."""
-        (self.directory / "gate").touch()
-        job = self.start_job("--allow-split-dependence", *options)  # A sample would wait too.
-
-        def find_row():
-            assert job.poll() is None, job.communicate()
-            lines = [line.split() for line in self.pool.run_command("top").stdout.splitlines()[2:]]
-            rows = (dict(zip(lines[0], line)) for line in lines[1:])
-            return next((row for row in rows if row["READS"] not in ("-", "0")), None)
-
-        return job, wait_until(find_row)
-
-    def open_gate(self):
-        (self.directory / "gate").unlink()
-
-    def list_parents(self):
-        rows = json.loads(self.pool.run_command("parents", "--json", **self.options).stdout)
-        return [row for row in rows if row["name"] == self.name]
-
-
-def read_output(job):
-    stdout, stderr = job.communicate(timeout=120)
-    assert job.returncode == 0, stderr
-    return stdout
-
-
-def read_error(process):
-    stdout, stderr = process.communicate(timeout=120)
-    assert (process.returncode, stdout) == (1, ""), stderr
-    return stderr
+from map_jobs import ALIGNERS, READ_COUNT, MapJob, get_aligner_command
+from parent_client import CLONE_COUNT, EXPECTED_OUTPUT, MATES, PROGRAM, SCRIPT, Client
+from parent_client import read_error, read_output
 
 
 @pytest.fixture
@@ -339,6 +259,27 @@ def test_job_does_not_fork_a_later_parent_of_the_same_name(create_pool, tmp_path
     stdout, stderr = job.communicate(timeout=120)
     assert job.returncode == 1 and "another `flockfork serve` has its name" in stderr
     assert "two" not in stdout
+
+
+def test_queued_job_forks_an_equal_parent_after_the_loss_of_its_own(create_pool, tmp_path):
+    client = Client(create_pool(4), tmp_path)
+    client.start_ready_parent()
+    for host_name in ("host2", "host3"):
+        client.pool.run_command("drain", host_name)
+    job = client.start_job("--host=host1", "--clone-hosts=host2,host3")
+    wait_until(lambda: client.pool.read_json("forks"))
+    client.pool.inject_fault("host0", "kill")
+    client.start_ready_parent(host="host1")
+    client.pool.run_command("drain", "host2", "--cancel")
+    assert read_output(job) == EXPECTED_OUTPUT
+
+
+def test_jobs_do_not_pause_the_parent(client):
+    client.start_ready_parent()
+    for _ in range(2):
+        assert read_output(client.start_job()) == EXPECTED_OUTPUT
+        fork_id = client.pool.read_json("forks")[-1]["fork_id"]
+        assert re.search(f"{fork_id} committed .* pause_us=0 ", client.pool.read_daemon_log("host0"))
 
 
 def test_job_with_log_file_finishes_while_the_next_parent_loads(create_pool, tmp_path):

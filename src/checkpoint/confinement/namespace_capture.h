@@ -23,11 +23,8 @@ class NamespaceCapture {
   // While the guest's threads are stopped.
   absl::Status ListNamespaces(pid_t pid, pid_t caller_tid, proto::Confinement& confinement);
 
-  // After the pause. Files that have changed since `file_time_ns` are not served.
-  void BackdateFiles(int64_t file_time_ns) {
-    roots_->fork_time_ns = std::min(roots_->fork_time_ns, file_time_ns);
-    roots_->is_backdated = true;
-  }
+  // After the pause.
+  void BackdateFiles(int64_t file_time_ns) { roots_->BackdateFiles(file_time_ns); }
 
   // After the pause, once `descriptor` has its threads. Can block on a file system.
   absl::Status CompleteDescription(const GuestPathOpener& open_in_guest,

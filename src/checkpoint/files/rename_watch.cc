@@ -47,7 +47,7 @@ class RenameWatch::Group {
         for (RenameWatch* const watch : watches) {
           if ((event.mask & FAN_Q_OVERFLOW) != 0 || event.event_len == sizeof event ||
               watch->renamed_handles_.size() == kMaxRenamedDirectoryCount) {
-            watch->devices_.clear();
+            watch->has_overflowed_ = true;
             continue;
           }
           watch->renamed_handles_.insert(
@@ -89,12 +89,18 @@ void RenameWatch::AddFileSystem(int directory_fd, const std::string& path) {
   devices_.insert(status.st_dev);
 }
 
+void RenameWatch::AddFileSystems(const RenameWatch& other) {
+  const absl::MutexLock lock(&Group::GetInstance().mutex);
+  devices_.insert(other.devices_.begin(), other.devices_.end());
+}
+
 std::optional<bool> RenameWatch::WasRenamed(dev_t device, const std::string& handle) const {
   Group& group = Group::GetInstance();
   const absl::MutexLock lock(&group.mutex);
   group.ReadEvents();
   if (renamed_handles_.contains(handle)) return true;
-  return !handle.empty() && devices_.contains(device) ? std::optional(false) : std::nullopt;
+  const bool is_known = !handle.empty() && !has_overflowed_ && devices_.contains(device);
+  return is_known ? std::optional(false) : std::nullopt;
 }
 
 std::string GetFileHandle(int directory_fd, const char* name) {

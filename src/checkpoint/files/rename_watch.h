@@ -18,6 +18,7 @@ class RenameWatch {
 
   // Watches the local file system of `path`, which is relative to `directory_fd`.
   void AddFileSystem(int directory_fd, const std::string& path);
+  void AddFileSystems(const RenameWatch& other);
 
   // `handle` is a result of GetFileHandle. Returns std::nullopt if the watch cannot tell.
   std::optional<bool> WasRenamed(dev_t device, const std::string& handle) const;
@@ -28,6 +29,7 @@ class RenameWatch {
   // Guarded by the group's mutex.
   absl::flat_hash_set<dev_t> devices_;
   absl::flat_hash_set<std::string> renamed_handles_;
+  bool has_overflowed_ = false;
 };
 
 // Returns an empty string if the file system has no handles. `name` can be empty.

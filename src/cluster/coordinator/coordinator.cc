@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "cluster/member/memory_servers.h"
+
 namespace flockfork {
 namespace {
 
 // The parent cannot be restarted, so its host gets longer to regain its lease.
 constexpr Duration kParentGracePeriod = 5s;
+// Within this time, a warm host becomes a complete standby.
+constexpr Duration kStoredSourceTimeout = 3s;
 
 }  // namespace
 
@@ -15,6 +19,7 @@ TimePoint Coordinator::Poll(const ForkState& state, TimePoint now) {
     writer_.WriteAttemptEnd(state, clone_id, outcome, now);
   }
   CheckParent(state, now);
+  if (state.record.kill_cause() == proto::ForkRecord::ABANDONED) FailUnplacedClones(state, now);
   restarts_.RecordRoundOutcome(state, now);
   growth_.UpdateDemand(state, now);
   if (growth_.HasTaskQueueEnded()) restarts_.CancelRestarts(state, kTaskQueueEndedReason, now);
@@ -48,6 +53,30 @@ void Coordinator::CheckParent(const ForkState& state, TimePoint now) {
   }
 }
 
+bool Coordinator::HasLostStoredSource(const ForkState& state, TimePoint now) {
+  const auto is_source = [&](const proto::HostReference& server) {
+    return HasCompleteCopy(state.record, server) &&
+           (IsSameHost(server, options_.this_host) ||
+            io_.GetHostStatus(server, state.record_revision) == HostStatus::kUp);
+  };
+  if (state.record.stored_image_id().empty() ||
+      state.record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME ||
+      std::ranges::any_of(state.record.memory_servers(), is_source)) {
+    source_down_since_.reset();
+    return false;
+  }
+  if (!source_down_since_) source_down_since_ = now;
+  return now - *source_down_since_ > kStoredSourceTimeout;
+}
+
+void Coordinator::FailUnplacedClones(const ForkState& state, TimePoint now) {
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    if (!state.members[clone_id].has_host() && !IsFinal(state.members[clone_id])) {
+      writer_.WriteAttemptEnd(state, clone_id, {kKilledReason, /*is_retriable=*/false}, now);
+    }
+  }
+}
+
 void Coordinator::UpdateRecord(const ForkState& state, TimePoint now) {
   proto::ForkRecord record = state.record;
   const bool may_have_grown = state.record.is_elastic() && record.start_us() != 0;
@@ -59,6 +88,10 @@ void Coordinator::UpdateRecord(const ForkState& state, TimePoint now) {
   if (std::ranges::all_of(clones, &proto::MemberRecord::has_exited)) {
     record.set_phase(proto::ForkRecord::FINISHED);
     record.set_finished_unix_us(io_.GetWallClockMicroseconds());
+  } else if (!record.is_killed() && HasLostStoredSource(state, now)) {
+    // Its job launches the image again, from another replica.
+    record.set_is_killed(true);
+    record.set_kill_cause(proto::ForkRecord::ABANDONED);
   } else if (!record.is_killed()) {
     standbys_.UpdateServerList(state, record, now);
     // A concurrent round would prefer the same host.

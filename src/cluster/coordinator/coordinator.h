@@ -32,6 +32,8 @@ class Coordinator {
 
  private:
   void CheckParent(const ForkState& state, TimePoint now);
+  bool HasLostStoredSource(const ForkState& state, TimePoint now);
+  void FailUnplacedClones(const ForkState& state, TimePoint now);
   void UpdateRecord(const ForkState& state, TimePoint now);
 
   const CoordinatorOptions options_;
@@ -43,6 +45,7 @@ class Coordinator {
   StandbySelector standbys_{options_, io_};
   OccupancyPublisher occupancy_{io_};
   std::optional<TimePoint> parent_down_since_;
+  std::optional<TimePoint> source_down_since_;
 };
 
 }  // namespace flockfork

@@ -147,7 +147,7 @@ void PoolCoordinatorIo::PrepareStandby(const proto::HostReference& host, proto::
   const auto log_and_finish = [this, host, on_finish = std::move(on_finish)](
                                   const absl::Status& status, TimePoint now) {
     if (status.ok()) {
-      context_.parent_history.AddHosts(image_->spec.generation_id(), {&host, 1});
+      context_.parent_history.AddHosts(image_->spec.image_id(), {&host, 1});
     } else {
       spdlog::info("fork_id={} host={} cannot be the standby: {}", fork_id_, host.name(),
                    status.ToString());

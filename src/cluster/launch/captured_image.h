@@ -3,7 +3,6 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -24,31 +23,20 @@ struct ImageSummary {
   proto::Platform platform;
 };
 
-// Each launch needs a generation of its own. Thread-safe.
-class GenerationIdAllocator {
- public:
-  GenerationIdAllocator();
-
-  // The first result of AllocateId, by which the deltas of the parent's later images name this one.
-  const std::string& GetFirstId() const { return first_id_; }
-  std::string AllocateId() const;
-
- private:
-  const std::string first_id_;
-  mutable std::atomic<bool> is_first_id_allocated_ = false;
-};
-
 // The frozen state of a process, which does not depend on that process. Thread-safe if const.
 struct CapturedImage {
   // Keeps alive what `pages` reads from, such as the clone that has forked. Can be null.
   std::shared_ptr<void> source_hold;
+  // 16 random bytes, by which hosts recognize the image in later launches and in deltas.
+  std::string image_id;
+  bool is_stored = false;
   ImageSummary summary;
   std::shared_ptr<const proto::Descriptor> descriptor;
   std::shared_ptr<PageSource> pages;
-  std::shared_ptr<const FileRoots> file_roots;
+  std::shared_ptr<const FileRoots> file_roots;  // Null if `is_stored`.
+  std::string stored_files;
   // Whether `pages` is lost for good, as after a kill of the snapshot process. Does not block.
   std::function<bool()> is_source_lost = [] { return false; };
-  GenerationIdAllocator generation_ids;
   proto::ImageDelta delta;  // Against the parent's earlier images.
   Duration pause_duration{};
   Duration delta_duration{};

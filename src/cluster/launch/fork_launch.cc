@@ -142,22 +142,23 @@ std::vector<proto::HostReference> ForkLaunch::PlaceClones() {
   // The drain of a clone's own host waits for that clone.
   const bool waits_for_draining_hosts = !request_.is_nested;
   provisioner_.emplace(
-      context_, ProvisioningRequest{.fork_id = GetForkId(),
-                                    .epoch = record_.epoch(),
-                                    .clone_count = record_.max_clone_count(),
-                                    .min_clone_count = record_.min_clone_count(),
-                                    .memory_bytes = summary_.memory_bytes,
-                                    .placement = std::move(placement),
-                                    .deadline = deadline_,
-                                    .queue_deadline = GetQueueDeadline(),
-                                    .may_queue = true,
-                                    .is_elastic = record_.is_elastic(),
-                                    .waits_for_draining_hosts = waits_for_draining_hosts,
-                                    .owner_uid = record_.owner_uid(),
-                                    .created_unix_us = record_.created_unix_us(),
-                                    .is_cancelled = [this] {
-                                      return !CheckCancellation().ok() || IsReservationOverdue();
-                                    }});
+      context_,
+      ProvisioningRequest{
+          .fork_id = GetForkId(),
+          .epoch = record_.epoch(),
+          .clone_count = record_.initial_clone_count() != 0 ? record_.initial_clone_count()
+                                                            : record_.max_clone_count(),
+          .min_clone_count = record_.min_clone_count(),
+          .memory_bytes = summary_.memory_bytes,
+          .placement = std::move(placement),
+          .deadline = deadline_,
+          .queue_deadline = GetQueueDeadline(),
+          .may_queue = true,
+          .is_elastic = record_.is_elastic(),
+          .waits_for_draining_hosts = waits_for_draining_hosts,
+          .owner_uid = record_.owner_uid(),
+          .created_unix_us = record_.created_unix_us(),
+          .is_cancelled = [this] { return !CheckCancellation().ok() || IsReservationOverdue(); }});
   return provisioner_->PlaceClones();
 }
 
@@ -269,9 +270,11 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
 
   proto::GenerationSpec spec;
-  spec.set_generation_id(captured_image_->generation_ids.AllocateId());
-  const auto key = GenerateRandom<decltype(GenerationSecret::key)>();
-  spec.set_generation_key(std::string(key.begin(), key.end()));
+  const auto secret = GenerateRandom<GenerationSecret>();
+  spec.set_generation_id(secret.id.data(), secret.id.size());
+  spec.set_generation_key(secret.key.data(), secret.key.size());
+  spec.set_image_id(captured_image_->image_id);
+  spec.set_is_stored(captured_image_->is_stored);
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
   spec.set_owner_uid(record_.owner_uid());
   *spec.mutable_task_source() = task_source_;

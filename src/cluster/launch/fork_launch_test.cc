@@ -114,13 +114,5 @@ TEST_F(ForkLaunchTest, ImageOfAnotherUserIsRefused) {
             "uid=1000 cannot launch an image of uid=0");
 }
 
-TEST(GenerationIdAllocatorTest, OnlyTheFirstLaunchHasTheIdOfTheCapture) {
-  const GenerationIdAllocator allocator;
-  EXPECT_EQ(allocator.AllocateId(), allocator.GetFirstId());
-  const std::string second_id = allocator.AllocateId();
-  EXPECT_NE(second_id, allocator.GetFirstId());
-  EXPECT_NE(allocator.AllocateId(), second_id);
-}
-
 }  // namespace
 }  // namespace flockfork

@@ -8,10 +8,6 @@
 #include "slurm/host_list.h"
 
 namespace flockfork {
-namespace {
-
-// Sorts by creation time.
-}  // namespace
 
 proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity& guest,
                                  const proto::HostReference& this_host) {
@@ -23,6 +19,11 @@ proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity&
   record.set_is_elastic((request.arguments.flags & guest_protocol::kElastic) != 0);
   record.set_min_clone_count(request.arguments.min_clone_count);
   record.set_max_clone_count(request.arguments.clone_count);
+  if (const uint64_t count = request.arguments.initial_clone_count;
+      count != 0 && record.is_elastic()) {
+    record.set_initial_clone_count(
+        std::clamp<uint64_t>(count, record.min_clone_count(), record.max_clone_count()));
+  }
   record.set_queue_timeout_ms(request.arguments.queue_timeout_ms);
   record.set_task_queue_id(request.arguments.task_queue_id);
   record.set_max_attempts(request.arguments.max_attempts);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <string>
 #include <vector>
 
@@ -14,5 +16,10 @@ struct ForkRequest {
   std::vector<AddressRange> prefetch_ranges;
   std::vector<std::string> clone_host_names;  // Empty allows every host.
 };
+
+// Each returns EINVAL for an invalid argument.
+absl::Status CheckLimit(const char* name, uint64_t value, uint64_t minimum, uint64_t maximum);
+absl::Status CompleteForkArguments(guest_protocol::ForkArguments& arguments);
+absl::StatusOr<std::vector<std::string>> ParseCloneHosts(const std::string& clone_hosts);
 
 }  // namespace flockfork

@@ -1,5 +1,6 @@
 #include "cluster/launch/guest_capture.h"
 
+#include "base/random.h"
 #include "base/status.h"
 #include "checkpoint/delta/page_origins.h"
 #include "checkpoint/snapshot.h"
@@ -75,6 +76,8 @@ absl::StatusOr<SharedCapturedImage> CaptureGuest(const ClusterContext& context,
   }
   FF_ASSIGN_OR_RETURN(const std::shared_ptr<Snapshot> snapshot, std::move(result));
 
+  const auto image_id = GenerateRandom<std::array<char, 16>>();
+  image->image_id.assign(image_id.begin(), image_id.end());
   image->summary = request.summary;
   image->summary.platform = snapshot->GetDescriptor().platform();
   image->descriptor = {snapshot, &snapshot->GetDescriptor()};
@@ -85,8 +88,8 @@ absl::StatusOr<SharedCapturedImage> CaptureGuest(const ClusterContext& context,
   };
   image->pause_duration = snapshot->GetPauseDuration();
   const TimePoint start_time = Clock::now();
-  image->delta = context.parent_history.AddGeneration(
-      request.guest, image->generation_ids.GetFirstId(), snapshot->GetOrigins(), request.deadline);
+  image->delta = context.parent_history.AddGeneration(request.guest, image->image_id,
+                                                      snapshot->GetOrigins(), request.deadline);
   image->delta_duration = Clock::now() - start_time;
   return image;
 }

@@ -1,8 +1,10 @@
 #include "cluster/placement/live_placement.h"
 
 #include "base/status.h"
+#include "cluster/guest_error.h"
 #include "cluster/placement/parent_history.h"
 #include "store/fork_store.h"
+#include "store/host_catalog.h"
 #include "store/host_directory.h"
 
 namespace flockfork {
@@ -54,17 +56,32 @@ PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkI
   PlacementRequest request = MakePlacementRequest(record);
   request.platform = image.descriptor.platform();
   request.affinity_key = image.spec.affinity_key();
-  request.recent_hosts = context.parent_history.ListRecentHosts(image.spec.generation_id());
+  request.recent_hosts = context.parent_history.ListRecentHosts(image.spec.image_id());
   return request;
+}
+
+absl::Status CheckAnyHostCanRun(const ClusterContext& context, const PlacementRequest& request) {
+  FF_ASSIGN_OR_RETURN(auto hosts,
+                      HostCatalog(context.forks.GetEtcdClient()).ListHosts(GetStoreDeadline()));
+  std::vector<proto::HostRecord> records;
+  for (KnownHost& host : hosts) records.emplace_back(std::move(host.record)).set_is_draining(false);
+  const Placement placement = RankHosts(records, /*usage=*/{}, request);
+  if (!placement.candidates.empty() || placement.refusals.empty()) return absl::OkStatus();
+  return MakeGuestError(ENOEXEC, absl::StrCat("no other host of the pool can run the image",
+                                              SummarizeRefusals(placement.refusals)));
+}
+
+absl::StatusOr<absl::flat_hash_set<std::string>> ListWarmHosts(const ClusterContext& context,
+                                                               uint64_t affinity_key) {
+  const TimePoint deadline = GetStoreDeadline();
+  FF_ASSIGN_OR_RETURN(const auto activity, context.forks.ReadPoolActivity(affinity_key, deadline));
+  FF_ASSIGN_OR_RETURN(const auto live_hosts, ListLiveHosts(context, activity, deadline));
+  return FindWarmHosts(live_hosts, affinity_key);
 }
 
 absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid) {
   FF_ASSIGN_OR_RETURN(const GuestSummary summary, ReadGuestSummary(pid));
-  const uint64_t affinity_key = ComputeAffinityKey(uid, summary);
-  const TimePoint deadline = GetStoreDeadline();
-  FF_ASSIGN_OR_RETURN(const auto activity, context.forks.ReadPoolActivity(affinity_key, deadline));
-  FF_ASSIGN_OR_RETURN(const auto live_hosts, ListLiveHosts(context, activity, deadline));
-  auto warm_hosts = FindWarmHosts(live_hosts, affinity_key);
+  FF_ASSIGN_OR_RETURN(auto warm_hosts, ListWarmHosts(context, ComputeAffinityKey(uid, summary)));
   warm_hosts.erase(context.this_host.name());
   return warm_hosts.size();
 }

@@ -20,4 +20,11 @@ PlacementRequest MakePlacementRequest(const ClusterContext& context, const ForkI
 // Returns the number of other live hosts that would be warm for a fork of the local process `pid`.
 absl::StatusOr<uint32_t> CountWarmHosts(const ClusterContext& context, uid_t uid, pid_t pid);
 
+absl::StatusOr<absl::flat_hash_set<std::string>> ListWarmHosts(const ClusterContext& context,
+                                                               uint64_t affinity_key);
+
+// Returns ENOEXEC if the pool has hosts besides the excluded ones, and none of them could run a
+// clone even if it were up and idle.
+absl::Status CheckAnyHostCanRun(const ClusterContext& context, const PlacementRequest& request);
+
 }  // namespace flockfork

@@ -143,7 +143,7 @@ absl::StatusOr<std::vector<proto::HostReference>> CloneProvisioner::RestoreClone
     spdlog::info("fork_id={} sought spares for slow_host_count={}", request_.fork_id,
                  slow_host_count);
   }
-  context_.parent_history.AddHosts(image.spec.generation_id(), hosts);
+  context_.parent_history.AddHosts(image.spec.image_id(), hosts);
   return hosts;
 }
 

@@ -11,6 +11,7 @@
 #include "map/parent/program_inspection.h"
 #include "map/parent/segment_cleanup.h"
 #include "output/stale_logs.h"
+#include "protocol/guest_protocol.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -22,6 +23,8 @@ using map_protocol::Order;
 // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
+// A capture copies shared memory, and mapped files of network file systems.
+constexpr uint32_t kCaptureTimeoutMs = 600'000;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ absl::StatusOr<proto::ProgramDescription> SuspendedProgram::WaitForForkPoint() {
       proto::ProgramDescription program,
       DescribeProgram(GetParentPid(), parent_, command_, profile_options_, merge_planner_));
   FF_ASSIGN_OR_RETURN(*program.mutable_output(), process_.ReadOutput(0));
+  program.set_has_wrapper(HasWrapper());
   fork_point_output_bytes_ = program.output().size();
   return program;
 }
@@ -62,8 +66,17 @@ absl::StatusOr<std::string> SuspendedProgram::ForkProgram(const map_protocol::Fo
   SendOrder({.kind = Order::Kind::kFork, .fork = order.parameters}, order.clone_hosts);
   FF_RETURN_IF_ERROR(WaitForParent(deadline));
   const map_protocol::Request outcome = state_.ReadValue(&State::order_outcome);
-  if (outcome.has_failed) return absl::UnknownError("cannot fork: " + outcome.GetText());
-  return outcome.GetText();
+  if (outcome.error_number == 0) return outcome.GetText();
+  const bool is_refusal = outcome.error_number == ENOEXEC || outcome.error_number == ENOTSUP;
+  return absl::Status(is_refusal ? absl::StatusCode::kUnimplemented : absl::StatusCode::kUnknown,
+                      "cannot fork: " + outcome.GetText());
+}
+
+absl::StatusOr<std::string> SuspendedProgram::CaptureProgram() {
+  map_protocol::ForkCommand order;
+  order.parameters.options = {.clone_count = 1, .timeout_ms = kCaptureTimeoutMs};
+  order.parameters.attributes.flags = guest_protocol::kCaptureOnly;
+  return ForkProgram(order);
 }
 
 absl::Status SuspendedProgram::CheckProgram() {

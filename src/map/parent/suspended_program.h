@@ -33,6 +33,12 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
   void KillProgram() override;
 
+  // Makes the daemon retain an image of the parent, and returns the ID of that capture. Returns
+  // Unimplemented if no later try can succeed.
+  absl::StatusOr<std::string> CaptureProgram();
+  // After KillProgram.
+  void WaitForExit() const { process_.WaitForExit(); }
+
   // Returns 0 before the fork point.
   pid_t GetParentPid() const { return state_.ReadValue(&State::parent_pid); }
   // Fails once the program can no longer be forked.

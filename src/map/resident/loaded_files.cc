@@ -119,6 +119,14 @@ absl::Status LoadedFiles::CheckFilesAreUnchanged() const {
   return absl::OkStatus();
 }
 
+std::string LoadedFiles::DescribeFiles() const {
+  std::string text;
+  for (const auto& [path, file] : files_) {
+    if (!file.is_temporary) absl::StrAppend(&text, path, " ", file.version.size_bytes, "\n");
+  }
+  return text;
+}
+
 std::string LoadedFiles::LocateFile(const std::string& path, bool is_in_container) const {
   if (is_in_container)
     return GetProcPath(parent_pid_, "root") + ResolvePathOfProcess(parent_pid_, path);

@@ -22,6 +22,9 @@ class LoadedFiles {
   // Thread-safe after FinishLog.
   absl::Status CheckFilesAreUnchanged() const;
 
+  // Returns the paths and sizes of the files, which are equal for copies on another host.
+  std::string DescribeFiles() const;
+
  private:
   struct LoadedFile {
     FileVersion version;

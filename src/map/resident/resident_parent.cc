@@ -14,6 +14,8 @@
 #include "output/cleanup_process.h"
 #include "output/stale_logs.h"
 #include "protocol/guest_protocol.h"
+#include "slurm/default_clone_hosts.h"
+#include "storage/credential_source.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -26,26 +28,65 @@ uint64_t ReadMemoryBytes(pid_t pid) {
   return (ParseNumber(FindField(text, "VmRSS")) + ParseNumber(FindField(text, "VmSwap"))) << 10;
 }
 
+std::string FormatCommand(const ResidentParentOptions& options) {
+  return absl::StrJoin(options.command, " ");
+}
+
+absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(SuspendedProgram& suspended) {
+  FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, suspended.WaitForForkPoint());
+  program.set_is_resident(true);
+  if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
+      program.ByteSizeLong() > kMaxBytes) {
+    return absl::OutOfRangeError(
+        absl::StrFormat("the program's output before its fork point and its merge plan have %d "
+                        "bytes; a resident parent's limit is %d MiB",
+                        program.ByteSizeLong(), kMaxBytes >> 20));
+  }
+  return program;
+}
+
+absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_id,
+                          SuspendedProgram& suspended, StoredParent& stored,
+                          const std::stop_token& stop_token) {
+  constexpr size_t kMaxCommandBytes = 2048;  // The janitor reads each record every few seconds.
+  FF_ASSIGN_OR_RETURN(const auto program, DescribeResidentProgram(suspended));
+  proto::ImageCall::Store store;
+  FF_ASSIGN_OR_RETURN(*store.mutable_capture_id(), suspended.CaptureProgram());
+  store.set_command(FormatCommand(options).substr(0, kMaxCommandBytes));
+  store.set_parent_id(parent_id);
+  store.set_replaces_parent(options.replaces_parent);
+  store.set_default_clone_hosts(options.clone_hosts);
+  if (options.clone_hosts.empty()) {
+    VisitDefaultCloneHosts([&](auto part) { store.mutable_default_clone_hosts()->append(part); });
+  }
+  return stored.StoreImage(options.name, store, program.SerializeAsString(), stop_token);
+}
+
 class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
  public:
   ResidentParent(const ResidentParentOptions& options, ExpandedCommand command)
-      : listener_(options.admin_socket_path, options.name, absl::StrJoin(options.command, " ")),
+      : options_(options),
         program_(std::make_shared<SuspendedProgram>(std::move(command), options.profile_options,
                                                     /*may_collect_files=*/true)) {}
 
   absl::Status ServeJobs(const CommandExecutor& execute) {
-    FF_RETURN_IF_ERROR(listener_.ClaimName());
-    FF_RETURN_IF_ERROR(loaded_files_.StartLog());
+    FF_ASSIGN_OR_RETURN(const bool holds_name, ClaimName());
+    if (!options_.is_detached) FF_RETURN_IF_ERROR(loaded_files_.StartLog());
     BlockStopSignals();
     FF_RETURN_IF_ERROR(program_->StartProgram(execute));
     std::thread([parent = shared_from_this()] {
       WaitForStopSignal();
       parent->state_.RecordError(absl::CancelledError("`flockfork serve` was stopped"));
     }).detach();
-    const std::jthread loader([this] { state_.RecordError(LoadProgram()); });
-    std::jthread server([this](const std::stop_token& stop_token) {
-      state_.RecordError(
-          listener_.ServeCalls(std::bind_front(&ResidentParent::HandleCall, this), stop_token));
+    std::jthread loader([this](const std::stop_token& stop_token) {
+      state_.RecordError(options_.is_detached ? DetachProgram(stop_token) : LoadProgram());
+    });
+    std::jthread server([this, holds_name](const std::stop_token& stop_token) {
+      if (!holds_name) return;
+      const absl::Status status =
+          listener_.ServeCalls(std::bind_front(&ResidentParent::HandleCall, this), stop_token);
+      // The name passes to the stored image, and a failure of that is the loader's.
+      if (!options_.is_detached) state_.RecordError(status);
     });
 
     absl::Status status;
@@ -56,7 +97,13 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     }
     server = {};  // Frees the name, and waits for the forks in progress.
     program_->KillProgram();
-    return absl::IsCancelled(status) ? absl::OkStatus() : status;
+    loader = {};
+    if (is_stored_) {
+      program_->WaitForExit();
+      std::cout << "ready" << std::endl;
+    }
+    return (options_.is_detached ? is_stored_ : absl::IsCancelled(status)) ? absl::OkStatus()
+                                                                           : status;
   }
 
  private:
@@ -65,18 +112,39 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     std::optional<std::string> description;  // A ProgramDescription, from the fork point on.
   };
 
-  absl::Status LoadProgram() {
-    FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, program_->WaitForForkPoint());
-    program.set_is_resident(true);
-    program.set_parent_id(parent_id_);
-    if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
-        program.ByteSizeLong() > kMaxBytes) {
-      return absl::OutOfRangeError(
-          absl::StrFormat("the program's output before its fork point and its merge plan have %d "
-                          "bytes; a resident parent's limit is %d MiB",
-                          program.ByteSizeLong(), kMaxBytes >> 20));
+  // Returns false if the detached parent that has the name serves the jobs meanwhile.
+  absl::StatusOr<bool> ClaimName() {
+    if (options_.replaces_parent) {
+      FF_ASSIGN_OR_RETURN(const auto parents,
+                          AdminClient({options_.admin_socket_path}).ListParents());
+      const auto is_replaced = [this](const proto::ParentRecord& record) {
+        return record.owner_uid() == geteuid() && record.name() == options_.name &&
+               !record.image_id().empty();
+      };
+      if (std::ranges::any_of(parents, is_replaced, &proto::ParentStatus::record)) return false;
     }
+    FF_RETURN_IF_ERROR(listener_.ClaimName());
+    return true;
+  }
+
+  absl::Status DetachProgram(const std::stop_token& stop_token) {
+    StoredParent stored(options_.admin_socket_path);
+    FF_RETURN_IF_ERROR(
+        StoreProgram(options_, listener_.GetParentId(), *program_, stored, stop_token));
+    is_stored_ = true;
+    return absl::CancelledError("the resident parent has been detached");
+  }
+
+  absl::Status LoadProgram() {
+    FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, DescribeResidentProgram(*program_));
     FF_RETURN_IF_ERROR(loaded_files_.FinishLog(program_->GetParentPid()));
+    // After any other error, such as a restart of the daemon, the first job captures the program.
+    if (absl::Status status = program_->CaptureProgram().status(); absl::IsUnimplemented(status)) {
+      return status;
+    }
+    program.set_program_hash(std::hash<std::string>()(absl::StrCat(
+        FormatCommand(options_), program.SerializeAsString(), loaded_files_.DescribeFiles())));
+    program.set_parent_id(parent_id_);
     state_.UpdateValue([&](State& state) { state.description = program.SerializeAsString(); });
     listener_.AnnounceProcess(program_->GetParentPid(), ReadMemoryBytes(program_->GetParentPid()));
     std::cout << "ready" << std::endl;
@@ -112,15 +180,18 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
         reinterpret_cast<char*>(&order.parameters), sizeof order.parameters));
     // Unlike a job with a program of its own, this one can outlive the parent's host.
     order.parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
-    order.parameters.attributes.flags |= guest_protocol::kIgnoreDrain;
+    order.parameters.attributes.flags |=
+        guest_protocol::kIgnoreDrain | guest_protocol::kRetainImage;
     return program_->ForkProgram(order);
   }
 
   const uint64_t parent_id_ = GenerateRandom<uint64_t>() | 1;  // Never 0.
-  ParentListener listener_;
+  const ResidentParentOptions options_;
+  ParentListener listener_{options_.admin_socket_path, options_.name, FormatCommand(options_)};
   LoadedFiles loaded_files_;
   const std::shared_ptr<SuspendedProgram> program_;
   SharedState<State> state_;
+  bool is_stored_ = false;  // Set by the loader thread.
 };
 
 }  // namespace
@@ -129,8 +200,26 @@ absl::Status ServeResidentParent(const ResidentParentOptions& options,
                                  const CommandExecutor& execute) {
   FF_ASSIGN_OR_RETURN(ExpandedCommand command,
                       ExpandResidentCommand(options.command, options.profile_options));
+  if (options.is_detached) RemoveCredentialVariables();
   StartCleanupProcess();
   return std::make_shared<ResidentParent>(options, std::move(command))->ServeJobs(execute);
+}
+
+absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
+    const ResidentParentOptions& options, const CommandExecutor& execute) {
+  FF_ASSIGN_OR_RETURN(ExpandedCommand command,
+                      ExpandResidentCommand(options.command, options.profile_options));
+  const auto program =
+      std::make_shared<SuspendedProgram>(std::move(command), options.profile_options,
+                                         /*may_collect_files=*/true);
+  RemoveCredentialVariables();
+  FF_RETURN_IF_ERROR(program->StartProgram(execute));
+  auto parent = std::make_shared<RemoteParent>(options.admin_socket_path, options.name);
+  const absl::Status status = StoreProgram(options, /*parent_id=*/0, *program,
+                                           parent->GetStoredParent(), /*stop_token=*/{});
+  program->KillProgram();
+  FF_RETURN_IF_ERROR(status);
+  return parent;
 }
 
 }  // namespace flockfork

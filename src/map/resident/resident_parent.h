@@ -5,6 +5,7 @@
 
 #include "genomics/profiles/profile_evaluation.h"
 #include "map/parent/program_process.h"
+#include "map/resident/remote_parent.h"
 
 namespace flockfork {
 
@@ -13,11 +14,21 @@ struct ResidentParentOptions {
   std::string admin_socket_path;
   std::vector<std::string> command;  // With placeholders for the inputs.
   ProfileOptions profile_options;
+  std::string clone_hosts;  // The default of a detached parent's jobs, as for `execute`.
+  bool is_detached = false;
+  bool replaces_parent = false;
 };
 
-// Runs `flockfork serve` until a signal stops it, or until its program or its name is lost. The
+// Runs `flockfork serve` until a signal stops it, its program or its name is lost, or a detached
+// parent is stored. The
 // calling process must have one thread and should exit afterwards.
 absl::Status ServeResidentParent(const ResidentParentOptions& options,
                                  const CommandExecutor& execute);
+
+// Runs the program to its fork point, stores its image on two hosts, and ends the program. The
+// image has no name if options.name is empty. The calling process must have one thread, and must
+// have called StartCleanupProcess.
+absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
+    const ResidentParentOptions& options, const CommandExecutor& execute);
 
 }  // namespace flockfork

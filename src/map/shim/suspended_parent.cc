@@ -4,6 +4,7 @@
 
 #include "map/shim/deferred_removals.h"
 #include "map/shim/shared_segments.h"
+#include "protocol/guest_protocol.h"
 #include "protocol/map/control_protocol.h"
 
 namespace flockfork {
@@ -26,10 +27,7 @@ absl::StatusOr<std::string> FetchOrder(const std::string& socket_path,
 
 int ForkWithParameters(const map_protocol::ForkParameters& parameters, const char* clone_hosts,
                        ff_cluster** cluster) {
-  ff_fork_attributes attributes = parameters.attributes;
-  attributes.label = parameters.label.data();
-  attributes.clone_hosts = *clone_hosts != '\0' ? clone_hosts : nullptr;
-  attributes.task_queue = &parameters.queue_address;
+  ff_fork_attributes attributes = parameters.GetAttributes(clone_hosts);
   // The program does not expect a fork, so it can hold any lock and remember its process ID.
   attributes.flags |= FF_FORK_KEEP_PROCESS_ID;
   // A task may repeat a plain run's random values, so an embedded OpenSSL is not refused.
@@ -55,8 +53,11 @@ absl::StatusOr<ff_cluster*> ForkOnRequest(const ShimConfig& config, const Proces
         const int member_id =
             ForkWithParameters(order.fork, payload.c_str() + sizeof order, &cluster);
         if (member_id > 0) return cluster;
-        outcome.has_failed = member_id < 0;
+        outcome.error_number = -member_id;
         outcome.SetText(member_id < 0 ? ff_get_last_error() : ff_get_fork_id(cluster));
+        if ((order.fork.attributes.flags & guest_protocol::kCaptureOnly) != 0) {
+          std::free(std::exchange(cluster, nullptr));  // It has no fork to close.
+        }
         break;
       }
       case Order::Kind::kRemoveFile:

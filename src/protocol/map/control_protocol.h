@@ -30,7 +30,8 @@ enum class Operation : uint32_t {
   kAnnounceFork = 2,
   // text is an error that ends the command.
   kReportFailure = 3,
-  // Reply: the parent's next Order. After a fork, text is its ID or, with has_failed, its error. If
+  // Reply: the parent's next Order. After a fork, text is its ID or, with error_number, its error.
+  // If
   // the connection ends without a reply, either side knows that the other is lost.
   kGetOrder = 4,
 };
@@ -38,7 +39,7 @@ enum class Operation : uint32_t {
 struct Request {
   uint32_t version = kVersion;
   Operation operation{};
-  bool has_failed = false;
+  int32_t error_number = 0;
   std::array<char, 1024> text{};
 
   void SetText(std::string_view new_text) { new_text.copy(text.data(), text.size() - 1); }
@@ -46,6 +47,15 @@ struct Request {
 };
 
 struct ForkParameters {
+  // The result points into this object and to `clone_hosts`.
+  ff_fork_attributes GetAttributes(const char* clone_hosts) const {
+    ff_fork_attributes result = attributes;
+    result.label = label.data();
+    result.clone_hosts = *clone_hosts != '\0' ? clone_hosts : nullptr;
+    result.task_queue = queue_address.queue_id != 0 ? &queue_address : nullptr;
+    return result;
+  }
+
   ff_fork_options options{};
   ff_fork_attributes attributes{};  // Its pointers are ignored.
   ff_task_queue_address queue_address{};

@@ -1,0 +1,122 @@
+#include "images/image_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/random.h"
+#include "maintenance/replica_repair.h"
+#include "results/result_service.h"
+
+namespace flockfork {
+namespace {
+
+using MoveReason = ReplicaPlacement::MoveReason;
+
+constexpr int kConcurrentMoveCount = 8;
+// A host whose daemon has restarted is probed at once.
+constexpr Duration kProbeInterval = 10s;
+
+absl::Status MoveReplica(const ClusterContext& context, ImageCatalog::Entry entry,
+                         const proto::ResultReference& part, const std::string& host_name,
+                         MoveReason reason, const std::stop_token& stop_token) {
+  const std::string& image_id = part.key().fork_id();
+  auto& host_names =
+      *entry.record.mutable_parts(static_cast<int>(part.key().clone_id()))->mutable_replica_hosts();
+  const auto is_missing = [&](const std::string& name) {
+    return absl::IsDataLoss(ProbeReplica(context, part, name));
+  };
+  const absl::StatusOr<std::string> target_name =
+      ReplicaPlacement(context.forks.GetEtcdClient(), context.results.GetReplicaClient(),
+                       stop_token)
+          .CopyToTarget(part, host_name, reason);
+  if (target_name.ok()) {
+    std::ranges::replace(host_names, host_name, *target_name);
+  } else if (reason == MoveReason::kDrain && std::ranges::all_of(host_names, is_missing)) {
+    // An image that no host has any more must not keep a drain waiting.
+    host_names.erase(std::ranges::find(host_names, host_name));
+  } else {
+    return AddContext(
+        target_name.status(),
+        absl::StrCat("image_id=", image_id, " cannot move the replica on ", host_name));
+  }
+  absl::Status status = GetImageCatalog(context).UpdateRecord(entry, GetEtcdDeadline());
+  const std::string new_name = target_name.value_or("no host");
+  if (status.ok()) {
+    spdlog::info("image_id={} replica moved from {} to {}", image_id, host_name, new_name);
+  }
+  const auto unlisted_host =
+      context.hosts.FindLiveHost(status.ok() ? host_name : new_name, GetEtcdDeadline());
+  if (unlisted_host.ok()) RequestAudit(context, *unlisted_host, image_id);
+  return status;
+}
+
+}  // namespace
+
+absl::Status ImageRepair::RunPass(const std::stop_token& stop_token) {
+  absl::Status status;
+  int move_count = 0;
+  for (auto& [image_id, image] : images_) {
+    if (!image.move.valid()) continue;
+    if (image.move.wait_for(0s) == std::future_status::ready) status.Update(image.move.get());
+    if (image.move.valid()) ++move_count;
+  }
+  FF_ASSIGN_OR_RETURN(auto entries, GetImageCatalog(context_).ListEntries(GetEtcdDeadline()));
+  std::set<std::string> image_ids;
+  for (const ImageCatalog::Entry& entry : entries) image_ids.insert(entry.record.image_id());
+  std::erase_if(images_, [&](const auto& image) {
+    return !image_ids.contains(image.first) && !image.second.move.valid();
+  });
+  if (entries.empty()) return status;
+
+  FF_ASSIGN_OR_RETURN(const auto records, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
+  LiveHosts hosts;
+  for (const proto::HostRecord& record : records) hosts[record.host().name()] = record;
+  // Images whose moves always fail must not exclude the others.
+  std::ranges::shuffle(entries, std::minstd_rand(GenerateRandom<uint32_t>()));
+  for (const ImageCatalog::Entry& entry : entries) {
+    if (stop_token.stop_requested()) break;
+    ImageState& image = images_[entry.record.image_id()];
+    if (!entry.is_pinned) {
+      status.Update(DeleteImageIfUnpinned(context_, entry.record.image_id()));
+    } else if (!image.move.valid() && move_count < kConcurrentMoveCount) {
+      StartMoveIfDue(entry, hosts, image, stop_token);
+      if (image.move.valid()) ++move_count;
+    }
+  }
+  return status;
+}
+
+void ImageRepair::StartMoveIfDue(const ImageCatalog::Entry& entry, const LiveHosts& hosts,
+                                 ImageState& image, const std::stop_token& stop_token) {
+  for (const MoveReason reason : {MoveReason::kLoss, MoveReason::kDrain}) {
+    for (const proto::ResultReference& part : ListParts(entry.record)) {
+      for (const std::string& name : part.record().replica_hosts()) {
+        if (reason == MoveReason::kLoss
+                ? IsReplicaLost(part, name, hosts, image.replicas[{part.key().clone_id(), name}])
+                : hosts.contains(name) && hosts.at(name).is_draining()) {
+          image.move = std::async(std::launch::async, MoveReplica, std::cref(context_), entry, part,
+                                  name, reason, stop_token);
+          return;
+        }
+      }
+    }
+  }
+}
+
+bool ImageRepair::IsReplicaLost(const proto::ResultReference& part, const std::string& host_name,
+                                const LiveHosts& hosts, ReplicaState& replica) const {
+  const TimePoint now = Clock::now();
+  if (!hosts.contains(host_name)) {
+    replica.loss_time = std::min(replica.loss_time, now + ReplicaRepair::kDownTimeout);
+    return now >= replica.loss_time;
+  }
+  replica.loss_time = TimePoint::max();
+  const uint64_t incarnation = hosts.at(host_name).host().incarnation();
+  if (incarnation == replica.probed_incarnation && now < replica.next_probe_time) return false;
+  const absl::Status status = ProbeReplica(context_, part, host_name);
+  if (status.ok()) replica = {TimePoint::max(), incarnation, now + kProbeInterval};
+  return absl::IsDataLoss(status);
+}
+
+}  // namespace flockfork

@@ -1,0 +1,27 @@
+// The replicas of a stored image, which are those of results with the image's ID as their fork ID.
+#pragma once
+
+#include "cluster/cluster_context.h"
+#include "proto/results.pb.h"
+#include "store/image_catalog.h"
+
+namespace flockfork {
+
+ImageCatalog GetImageCatalog(const ClusterContext& context);
+
+std::vector<proto::ResultReference> ListParts(const proto::StoredImageRecord& record);
+
+// Checks the header and the size of a replica. Returns DataLoss if the host certainly lacks it.
+absl::Status ProbeReplica(const ClusterContext& context, const proto::ResultReference& part,
+                          const std::string& host_name);
+// Returns the number of listed hosts that are up and pass that check.
+int CountLiveReplicas(const ClusterContext& context, const proto::ResultReference& part);
+
+// Makes `host` delete its obsolete copies. A host that misses the call does so in its next audit.
+void RequestAudit(const ClusterContext& context, const proto::HostReference& host,
+                  const std::string& image_id);
+
+// Deletes the record of an image without a pin, and then its copies on all hosts that are up.
+absl::Status DeleteImageIfUnpinned(const ClusterContext& context, const std::string& image_id);
+
+}  // namespace flockfork

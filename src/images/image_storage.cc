@@ -1,0 +1,70 @@
+#include "images/image_storage.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "images/image_replicas.h"
+#include "maintenance/host_context.h"
+#include "paging/stored/image_file.h"
+#include "protocol/image_interface.h"
+#include "results/result_service.h"
+
+namespace flockfork {
+namespace {
+
+absl::StatusOr<proto::ResultRecord> StorePart(const ClusterContext& context,
+                                              const std::string& image_id, uint32_t part_index,
+                                              const ResultReader& read,
+                                              const std::stop_token& stop_token) {
+  const auto list_preferred_hosts = [] { return std::vector<proto::HostReference>(); };
+  return context.results.ReplicateResult(image_id, part_index, /*attempt=*/0, read,
+                                         list_preferred_hosts, stop_token);
+}
+
+}  // namespace
+
+proto::StoredImageRecord MakeImageRecord(const CapturedImage& image, const std::string& command) {
+  proto::StoredImageRecord record;
+  record.set_image_id(absl::BytesToHexString(image.image_id));
+  record.set_owner_uid(image.descriptor->uid());
+  record.set_command(command);
+  record.set_memory_bytes(image.summary.memory_bytes);
+  record.set_affinity_key(image.summary.affinity_key);
+  record.set_created_unix_us(GetUnixMicroseconds());
+  return record;
+}
+
+absl::Status StoreImage(const ClusterContext& context, const CapturedImage& image,
+                        proto::StoredImageData data, const std::stop_token& stop_token) {
+  const std::string image_id = absl::BytesToHexString(image.image_id);
+  FF_ASSIGN_OR_RETURN(const auto hosts, context.hosts.GetLiveHosts(GetEtcdDeadline()));
+  if (hosts.size() < kReplicaCount) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("an image needs the disks of %d hosts, but %d is up; start another host",
+                        kReplicaCount, hosts.size()));
+  }
+  data.set_interface_version(kImageInterfaceVersion);
+  data.set_serialized_descriptor(image.descriptor->SerializeAsString());
+  data.set_process_command(image.summary.command);
+
+  proto::ImageFileHeader header;
+  header.set_image_id(image.image_id);
+  *header.mutable_layout() = image.descriptor->layout();
+  header.set_launch_data(data.SerializeAsString());
+  ImageFileEncoder encoder(header, image.pages);
+  FF_ASSIGN_OR_RETURN(
+      const proto::ResultRecord file,
+      StorePart(context, image_id, /*part_index=*/0,
+                std::bind_front(&ImageFileEncoder::ReadBytes, &encoder), stop_token));
+
+  ImageCatalog catalog = GetImageCatalog(context);
+  FF_ASSIGN_OR_RETURN(ImageCatalog::Entry entry, catalog.ReadEntry(image_id, GetEtcdDeadline()));
+  *entry.record.add_parts() = file;
+  FF_RETURN_IF_ERROR(catalog.UpdateRecord(entry, GetEtcdDeadline()));
+  spdlog::info("image_id={} uid={} size_bytes={} stored on {}", image_id, entry.record.owner_uid(),
+               file.size_bytes(), absl::StrJoin(file.replica_hosts(), " and "));
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

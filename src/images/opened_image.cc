@@ -1,0 +1,133 @@
+#include "images/opened_image.h"
+
+#include <absl/strings/escaping.h>
+
+#include "base/status.h"
+#include "paging/stored/image_file.h"
+#include "protocol/image_interface.h"
+#include "results/result_service.h"
+#include "store/fork_store.h"
+#include "store/image_catalog.h"
+
+namespace flockfork {
+namespace {
+
+constexpr size_t kMaxOpenedImageCount = 8;  // Each can hold 16 MiB of blocks.
+
+// Reads an image file from its replicas, which repairs and drains can move. Thread-safe.
+class ReplicatedFile {
+ public:
+  ReplicatedFile(const ClusterContext& context, const proto::StoredImageRecord& record)
+      : context_(context), image_id_(record.image_id()), file_(record.parts(0)) {}
+
+  absl::StatusOr<size_t> ReadBytes(uint64_t offset, std::span<std::byte> destination) {
+    const auto read_replicas = [&] {
+      return context_.results.ReadResult(image_id_, /*clone_id=*/0, GetFile(), offset, destination);
+    };
+    absl::StatusOr<size_t> size_bytes = read_replicas();
+    return !size_bytes.ok() && UpdateReplicaHosts() ? read_replicas() : size_bytes;
+  }
+
+ private:
+  proto::ResultRecord GetFile() const {
+    const absl::MutexLock lock(&mutex_);
+    return file_;
+  }
+
+  bool UpdateReplicaHosts() {
+    const auto entry =
+        ImageCatalog(context_.forks.GetEtcdClient()).ReadEntry(image_id_, GetStoreDeadline());
+    if (!entry.ok() || entry->record.parts().empty()) return false;
+    const absl::MutexLock lock(&mutex_);
+    file_ = entry->record.parts(0);
+    return true;
+  }
+
+  const ClusterContext& context_;
+  const std::string image_id_;
+  mutable absl::Mutex mutex_;
+  proto::ResultRecord file_ ABSL_GUARDED_BY(mutex_);
+};
+
+absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
+                                      const proto::StoredImageRecord& record) {
+  if (record.parts().empty()) return MakeImageNotFoundError(record.image_id());
+  const auto image = std::make_shared<CapturedImage>();
+  image->image_id = absl::HexStringToBytes(record.image_id());
+  const auto file = std::make_shared<ReplicatedFile>(context, record);
+  FF_ASSIGN_OR_RETURN(
+      const auto reader,
+      ImageFileReader::Open(std::bind_front(&ReplicatedFile::ReadBytes, file), image->image_id));
+  proto::StoredImageData data;
+  const auto descriptor = std::make_shared<proto::Descriptor>();
+  if (!data.ParseFromString(reader->GetHeader().launch_data()) ||
+      !descriptor->ParseFromString(data.serialized_descriptor())) {
+    return absl::DataLossError("the header of image " + record.image_id() + " is malformed");
+  }
+  if (data.interface_version() != kImageInterfaceVersion) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the stored image has interface version %d, but flockforkd on %s runs version %d; run "
+        "`flockfork serve --detach --replace`",
+        data.interface_version(), context.this_host.name(), kImageInterfaceVersion));
+  }
+  image->is_stored = true;
+  image->summary = {data.process_command(), record.memory_bytes(), record.affinity_key(),
+                    descriptor->platform()};
+  image->descriptor = descriptor;
+  image->pages = reader;
+  image->stored_files = data.stored_files();
+  return OpenedImage{record.image_id(), image, data.program_description(),
+                     data.default_clone_hosts()};
+}
+
+}  // namespace
+
+absl::StatusOr<ForkRequest> OpenedImage::MakeForkRequest(
+    const proto::ImageCall::Launch& launch) const {
+  ForkRequest request;
+  if (launch.guest_protocol_version() != guest_protocol::kVersion ||
+      launch.fork_arguments().size() != sizeof request.arguments) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "this command uses guest protocol version %d, but flockforkd uses version %d; install the "
+        "same release on all hosts",
+        launch.guest_protocol_version(), guest_protocol::kVersion));
+  }
+  launch.fork_arguments().copy(reinterpret_cast<char*>(&request.arguments),
+                               sizeof request.arguments);
+  FF_RETURN_IF_ERROR(CompleteForkArguments(request.arguments));
+  FF_ASSIGN_OR_RETURN(
+      request.clone_host_names,
+      ParseCloneHosts(launch.clone_hosts().empty() ? default_clone_hosts : launch.clone_hosts()));
+  return request;
+}
+
+absl::StatusOr<std::shared_ptr<const OpenedImage>> OpenedImages::OpenImage(
+    const proto::StoredImageRecord& record) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto known = std::ranges::find(images_, record.image_id(), &OpenedImage::image_id);
+    if (known != images_.end()) {
+      images_.splice(images_.begin(), images_, known);
+      return images_.front();
+    }
+  }
+  FF_ASSIGN_OR_RETURN(OpenedImage image, ReadImage(context_, record));
+  CloseImage(record.image_id());  // A concurrent call can have added it.
+  const absl::MutexLock lock(&mutex_);
+  if (images_.size() == kMaxOpenedImageCount) images_.pop_back();
+  return images_.emplace_front(std::make_shared<OpenedImage>(std::move(image)));
+}
+
+std::vector<std::string> OpenedImages::ListImageIds() const {
+  std::vector<std::string> image_ids;
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& image : images_) image_ids.push_back(image->image_id);
+  return image_ids;
+}
+
+void OpenedImages::CloseImage(const std::string& image_id) {
+  const absl::MutexLock lock(&mutex_);
+  images_.remove_if([&](const auto& image) { return image->image_id == image_id; });
+}
+
+}  // namespace flockfork
