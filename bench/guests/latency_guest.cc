@@ -1,11 +1,12 @@
-// The C and `flockfork map` parents of bench/interface_latency.py. With `fork`, each member
-// prints the milliseconds from the call until its return.
+// The C and `flockfork map` parents of bench/interface_latency.py and resident_latency.py. With
+// `fork`, each member prints the milliseconds from the call until its return.
 //
-// Usage: latency_guest SIZE_MIB fork CLONE_COUNT | latency_guest SIZE_MIB open INPUT_PATH
+// Usage: latency_guest SIZE_MIB fork CLONE_COUNT | latency_guest SIZE_MIB open|copy INPUT_PATH
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/time.h"
@@ -39,6 +40,17 @@ void ReadInput(const char* path) {
   std::cout << "done\n";
 }
 
+void CopyInput(const char* path, PageSpan pages) {
+  const auto bytes = std::as_bytes(pages);
+  std::ifstream input(path);
+  for (std::string line; std::getline(input, line); std::cout << line << '\n') {
+    if (line != "@read-all-pages") continue;
+    for (size_t offset = 0; offset < bytes.size(); offset += kPageSize) {
+      if (bytes[offset] != std::byte{1}) ExitWithError("a page has the wrong contents");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flockfork::bench
 
@@ -50,6 +62,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   std::memset(pages.data(), 1, pages.size_bytes());
   if (std::string_view(arguments[2]) == "fork") {
     bench::TimeFork(std::stoul(arguments[3]));
+  } else if (std::string_view(arguments[2]) == "copy") {
+    bench::CopyInput(arguments[3], pages);
   } else {
     bench::ReadInput(arguments[3]);
   }

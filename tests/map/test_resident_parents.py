@@ -279,7 +279,18 @@ def test_jobs_do_not_pause_the_parent(client):
     for _ in range(2):
         assert read_output(client.start_job()) == EXPECTED_OUTPUT
         fork_id = client.pool.read_json("forks")[-1]["fork_id"]
-        assert re.search(f"{fork_id} committed .* pause_us=0 ", client.pool.read_daemon_log("host0"))
+        pattern = f"{fork_id} committed .* pause_us=([0-9]+)"
+        match = wait_until(lambda: re.search(pattern, client.pool.read_daemon_log("host0")))
+        assert match[1] == "0"
+
+
+def test_small_job_starts_few_clones(client):
+    client.start_ready_parent(command=["cat", "{}"])
+    (client.directory / "small.fq").write_text(MATES[0][0])
+    assert read_output(client.start_job(inputs=["small.fq"], clone_count=4)) == MATES[0][0]
+    fork_id = client.pool.read_json("forks")[-1]["fork_id"]
+    wait_until(lambda: f"{fork_id} committed" in client.pool.read_daemon_log("host0"))
+    assert f"{fork_id} committed clone_count=2 " in client.pool.read_daemon_log("host0")
 
 
 def test_job_with_log_file_finishes_while_the_next_parent_loads(create_pool, tmp_path):

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "base/spool_file.h"
+#include "genomics/lanes/lane_paths.h"
 #include "guest/malloc_ptr.h"
 #include "map/job/fork_watcher.h"
 #include "proto/map_task.pb.h"
@@ -41,6 +42,22 @@ QueueResult MakeQueueResult(int64_t result) {
   return {.status = CheckResult(result),
           .is_lost = result == -ECONNRESET || result == -ECONNREFUSED,
           .has_timed_out = result == -ETIMEDOUT};
+}
+
+// Returns the clones that the size of the input justifies. The fork grows if its tasks are slow.
+uint32_t CountInitialClones(const MapOptions& options) {
+  constexpr uint64_t kMinInputBytesPerClone = uint64_t{512} << 10;  // At least 0.1 s of alignment.
+  constexpr uint64_t kMinCloneCount = 2;  // The second can repeat the tasks of a slow host.
+  uint64_t input_bytes = 0;
+  for (const std::string& input : options.input_values) {
+    for (const std::string& path : SplitLanePaths(input)) {
+      std::error_code error;
+      input_bytes += std::filesystem::file_size(path, error);
+      if (error) return options.fork_options.clone_count;
+    }
+  }
+  return std::min<uint64_t>(std::max(input_bytes / kMinInputBytesPerClone, kMinCloneCount),
+                            options.fork_options.clone_count);
 }
 
 map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
@@ -115,8 +132,12 @@ void JobQueue::ForkProgram(bool is_replacement,
     attributes.flags |= guest_protocol::kIgnoreDrain | FF_FORK_FILE_TIME;
     attributes.file_time_ns = ParseCallUnixMicroseconds(first_fork_id_) * 1000;
   }
-  driver_.RunOnWorker(std::move(on_finish),
-                      [this, command] { return parent_->ForkProgram(command); });
+  driver_.RunOnWorker(std::move(on_finish), [this, command] {
+    map_protocol::ForkCommand order = command;
+    // Only a resident parent enables this attribute.
+    order.parameters.attributes.initial_clone_count = CountInitialClones(options_);
+    return parent_->ForkProgram(order);
+  });
 }
 
 void JobQueue::WatchFork(const std::string& fork_id,

@@ -41,9 +41,13 @@ absl::StatusOr<proto::ProgramDescription> RemoteParent::WaitForForkPoint() {
 }
 
 absl::StatusOr<std::string> RemoteParent::ForkProgram(const map_protocol::ForkCommand& order) {
-  if (!GetImageId().empty()) return stored_.LaunchImage(order);
+  map_protocol::ForkParameters parameters = order.parameters;
+  // Unlike a job with a program of its own, this one can outlive the parent's host.
+  parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
+  parameters.attributes.flags |= FF_FORK_INITIAL_CLONE_COUNT;
+  if (!GetImageId().empty()) return stored_.LaunchImage({parameters, order.clone_hosts});
   proto::ParentCall call;
-  call.set_fork_command(&order.parameters, sizeof order.parameters);
+  call.set_fork_command(&parameters, sizeof parameters);
   call.mutable_fork_command()->append(order.clone_hosts);
   absl::StatusOr<std::string> fork_id = CallParent(call, parent_id_);
   if (absl::IsNotFound(fork_id.status()) && AdoptSuccessor())

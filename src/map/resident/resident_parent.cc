@@ -178,8 +178,6 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     map_protocol::ForkCommand order;
     order.clone_hosts = call.fork_command().substr(call.fork_command().copy(
         reinterpret_cast<char*>(&order.parameters), sizeof order.parameters));
-    // Unlike a job with a program of its own, this one can outlive the parent's host.
-    order.parameters.attributes.flags &= ~FF_FORK_NO_STANDBY;
     order.parameters.attributes.flags |=
         guest_protocol::kIgnoreDrain | guest_protocol::kRetainImage;
     return program_->ForkProgram(order);

@@ -41,8 +41,7 @@ absl::StatusOr<std::string> StoredParent::LaunchImage(const map_protocol::ForkCo
     FF_RETURN_IF_ERROR(CallAndKeepPin(call, GetImageCallDeadline()).status());
   }
 
-  ff_fork_attributes attributes = order.parameters.GetAttributes(order.clone_hosts.c_str());
-  attributes.flags &= ~FF_FORK_NO_STANDBY;
+  const ff_fork_attributes attributes = order.parameters.GetAttributes(order.clone_hosts.c_str());
   guest_protocol::ForkArguments arguments =
       guest::MakeForkArguments(order.parameters.options, attributes);
   arguments.timeout_ms = order.parameters.options.timeout_ms;
