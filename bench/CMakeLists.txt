@@ -6,7 +6,7 @@ add_executable(simulate_qualities simulate_qualities.cc)
 add_executable(digest_records digest_records.cc)
 target_link_libraries(digest_records PRIVATE ff_reads)
 add_executable(cut_benchmark cut_benchmark.cc)
-target_link_libraries(cut_benchmark PRIVATE ff_reads)
+target_link_libraries(cut_benchmark PRIVATE ff_alignments)
 
 # What scripts/demo.sh needs, without the tests.
 add_custom_target(demo_programs)

@@ -40,8 +40,7 @@ void InflateBgzfRuns(std::string_view file, size_t thread_count) {
   }
   RunInParallel(runs.size(), thread_count, [&runs](size_t index) {
     GzipDecoder decoder([&] { return SharedBytes{std::exchange(runs[index], {})}; });
-    const std::shared_ptr<BlockBuffer> buffer = AllocateBlockBuffer();
-    while (!decoder.ReadText(*buffer).value().empty()) continue;
+    while (!decoder.HasEnded()) FF_CHECK(decoder.ReadPiece().ok());
   });
   absl::PrintF("%.3f s, %.3f CPU s\n",
                std::chrono::duration<double>(Clock::now() - start_time).count(),

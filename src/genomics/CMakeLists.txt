@@ -9,8 +9,9 @@ flockfork_list_sources(read_sources test_sources EXCLUDE alignments encoder merg
 # The worker links this library, and must not get the dependencies of ff_checkpoint.
 list(APPEND read_sources ${PROJECT_SOURCE_DIR}/src/checkpoint/files/file_writers.cc)
 flockfork_add_library(reads
-  SOURCES ${read_sources} LIBRARIES ff_map_task_proto ff_memory ff_system PkgConfig::archive PkgConfig::isal)
-flockfork_add_fuzzer(task_payload SOURCES reads/task_payload_fuzzer.cc LIBRARIES ff_reads)
+  SOURCES ${read_sources} LIBRARIES ff_map_task_proto ff_memory ff_storage ff_system
+  PkgConfig::archive PkgConfig::isal PkgConfig::zstd ZLIB::ZLIB)
+flockfork_add_fuzzer(range_scanner SOURCES reads/range_scanner_fuzzer.cc LIBRARIES ff_reads)
 
 flockfork_list_sources(alignment_sources test_sources
   EXCLUDE compression encoder lanes mergers profiles reads)

@@ -7,6 +7,7 @@
 #include "job_files/job_file_lease.h"
 #include "job_output/result_log.h"
 #include "worker/output_tasks.h"
+#include "worker/task_input.h"
 #include "worker/task_runner.h"
 
 namespace flockfork {
@@ -41,8 +42,8 @@ absl::StatusOr<std::string> ExecuteTask(const TaskContext& context, proto::TaskI
   if (input.has_partition() || input.has_merge() || input.has_write()) {
     return ExecuteOutputTask(context, input);
   }
-  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, DecodeTaskReads(input));
-  input.mutable_gzip_data()->DeleteSubrange(0, input.gzip_data_size());  // Clear frees nothing.
+  if (input.has_scan()) return ScanTaskInput(context, input.scan());
+  FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, ReadTaskInput(context, input));
   return RunAlignTask(context, input, std::move(texts));
 }
 

@@ -1,51 +1,99 @@
 #include "genomics/alignments/bam_lane.h"
 
-#include <fcntl.h>
+#include <absl/strings/str_split.h>
 
-#include <array>
 #include <filesystem>
+#include <future>
+#include <set>
 
 #include "base/pipe.h"
+#include "base/socket_io.h"
+#include "base/socket_pair.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/lanes/stored_lane.h"
 #include "genomics/lanes/stream_lane.h"
-#include "genomics/reads/lane_decoder.h"
+#include "genomics/reads/range_decoder.h"
 
 namespace flockfork {
 namespace {
 
-class BamLane : public StreamLane {
+constexpr std::string_view kEndMarker(
+    "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0"
+    "\0\0\0\0\0\0\0\0",
+    28);
+
+absl::Status CheckEndMarker(std::string_view last_bytes) {
+  if (last_bytes.ends_with(kEndMarker)) return absl::OkStatus();
+  return absl::FailedPreconditionError("the BAM file is truncated: it has no end marker");
+}
+
+// What flockfork-encode writes for a BAM lane.
+class BamLane : public LaneFile {
  public:
-  BamLane(std::unique_ptr<LaneFile> bam_lane, UniqueFd file, Pipe pipe, EncodingRequest request)
-      : StreamLane(bam_lane->GetPath(), std::move(pipe.read_end)),
+  BamLane(std::unique_ptr<LaneFile> bam_lane, EncodingRequest request)
+      : LaneFile(bam_lane->GetPath()),
         bam_lane_(std::move(bam_lane)),
-        file_(std::move(file)),
-        write_end_(std::move(pipe.write_end)),
-        request_(std::move(request)) {}
+        request_(std::move(request)) {
+    SetLocation(bam_lane_->GetLocation());
+  }
+
+  std::optional<uint64_t> GetSize() const override { return std::nullopt; }
+  uint32_t GetBamMates() const override { return request_.fastq_mates(); }
+  absl::Status CheckUnchanged() const override { return bam_lane_->CheckUnchanged(); }
 
  private:
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override {
     // The first read starts the encoder, so that later lanes hold no process.
-    if (const UniqueFd write_end = std::move(write_end_); write_end.IsValid()) {
-      FF_RETURN_IF_ERROR(bam_lane_->CheckUnchanged());
-      FF_RETURN_IF_ERROR(encoder_.StartEncoder(request_, std::move(file_), write_end.Get()));
+    if (status_.ok() && !output_.has_value()) status_ = StartEncoder();
+    FF_RETURN_IF_ERROR(status_);
+    FF_ASSIGN_OR_RETURN(const size_t byte_count, output_->ReadBytes(buffer, stop_token));
+    if (byte_count == 0 && send_status_.valid()) {
+      status_.Update(bam_lane_->CheckUnchanged());
+      status_.Update(send_status_.get());
+      status_.Update(encoder_.WaitForExit());
     }
-    FF_ASSIGN_OR_RETURN(const size_t byte_count, StreamLane::ReadBytes(buffer, stop_token));
-    if (byte_count == 0) {
-      exit_status_.Update(bam_lane_->CheckUnchanged());
-      exit_status_.Update(encoder_.WaitForExit());
-    }
-    FF_RETURN_IF_ERROR(exit_status_);
+    FF_RETURN_IF_ERROR(status_);
     return byte_count;
   }
 
+  absl::Status StartEncoder() {
+    if (const uint64_t size = bam_lane_->GetSize().value_or(0); size >= kEndMarker.size()) {
+      std::string last_bytes(kEndMarker.size(), '\0');
+      FF_RETURN_IF_ERROR(bam_lane_->ReadRange(size - last_bytes.size(), last_bytes).status());
+      FF_RETURN_IF_ERROR(CheckEndMarker(last_bytes));
+    }
+    // Unlike a pipe, a socket needs no handling of SIGPIPE.
+    FF_ASSIGN_OR_RETURN(SocketPair input, CreateSocketPair(SOCK_STREAM));
+    FF_ASSIGN_OR_RETURN(Pipe output, CreatePipe());
+    FF_RETURN_IF_ERROR(
+        encoder_.StartEncoder(request_, std::move(input.remote), output.write_end.Get()));
+    encoder_.CloseInput();
+    output_.emplace(GetPath(), std::move(output.read_end));
+    send_status_ = std::async(std::launch::async, &BamLane::SendBam, this, std::move(input.local));
+    return absl::OkStatus();
+  }
+
+  absl::Status SendBam(UniqueFd socket) {
+    std::string last_bytes;
+    while (true) {
+      FF_ASSIGN_OR_RETURN(const SharedBytes chunk, bam_lane_->ReadChunk({}));
+      const size_t size = chunk.bytes.size();
+      if (size == 0) return CheckEndMarker(last_bytes);
+      if (size >= kEndMarker.size()) last_bytes.clear();
+      last_bytes += chunk.bytes.substr(size - std::min(size, kEndMarker.size()));
+      // The encoder has exited, and its status has the cause.
+      if (SendAll(socket.Get(), chunk.bytes.data(), size) != 0) return absl::OkStatus();
+    }
+  }
+
   const std::unique_ptr<LaneFile> bam_lane_;
-  UniqueFd file_;
-  UniqueFd write_end_;
   const EncodingRequest request_;
+  std::future<absl::Status> send_status_;  // Its destructor waits, so encoder_ is killed earlier.
   EncoderProcess encoder_;
-  absl::Status exit_status_;
+  std::optional<StreamLane> output_;
+  absl::Status status_;
 };
 
 MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t input_index,
@@ -53,39 +101,75 @@ MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t i
   if (lanes_by_input.size() == 1 || lane_index >= lanes_by_input[1 - input_index].size()) {
     return EncodingRequest::ALL_MATES;
   }
+  const std::string& first_path = lanes_by_input[0][lane_index]->GetPath();
+  const std::string& second_path = lanes_by_input[1][lane_index]->GetPath();
   std::error_code error;
-  if (!std::filesystem::equivalent(lanes_by_input[0][lane_index]->GetPath(),
-                                   lanes_by_input[1][lane_index]->GetPath(), error)) {
+  if (first_path != second_path && !std::filesystem::equivalent(first_path, second_path, error)) {
     return EncodingRequest::MATES_OF_ONE_KIND;
   }
   return input_index == 0 ? EncodingRequest::FIRST_MATES : EncodingRequest::SECOND_MATES;
 }
 
+bool IsBamLane(const LaneFile& lane) {
+  const absl::StatusOr<std::unique_ptr<LaneFile>> copy = lane.ReopenLane();
+  if (!copy.ok()) return false;
+  SharedBytes chunk = (*copy)->ReadChunk({}).value_or(SharedBytes());
+  if (!chunk.bytes.starts_with(kEndMarker.substr(0, 4))) return false;
+  RangeDecoder decoder([&chunk](uint64_t) { return std::exchange(chunk, {}); }, /*is_gzip=*/true,
+                       {});
+  return decoder.ReadText().value_or("").starts_with("BAM\1");
+}
+
+absl::StatusOr<std::string> ReadReadGroupLines(const LaneFile& lane) {
+  EncodingRequest request;
+  request.set_prints_read_groups(true);
+  FF_ASSIGN_OR_RETURN(std::unique_ptr<LaneFile> copy, lane.ReopenLane());
+  BamLane lines(std::move(copy), request);
+  for (std::string text;;) {
+    FF_ASSIGN_OR_RETURN(const SharedBytes chunk, lines.ReadChunk({}));
+    if (chunk.bytes.empty()) return text;
+    text += chunk.bytes;
+  }
+}
+
+std::unique_ptr<LaneFile> ConvertBamLane(std::unique_ptr<LaneFile> lane, MateSelection mates) {
+  EncodingRequest request;
+  request.set_fastq_mates(mates);
+  return std::make_unique<BamLane>(std::move(lane), request);
+}
+
 }  // namespace
 
 bool IsBamFile(const std::string& path) {
-  constexpr std::array kBgzfMagic{'\x1f', '\x8b', '\x08', '\x04'};
-  std::array<char, kBgzfMagic.size()> magic{};
-  const absl::StatusOr<std::unique_ptr<LaneFile>> lane =
-      OpenRegularLane(path, /*detects_mapped_writes=*/false);
-  return lane.ok() && (*lane)->ReadRange(0, magic).ok() && magic == kBgzfMagic &&
-         LaneDecoder(**lane).ReadText().value_or("").starts_with("BAM\1");
+  const auto lane = OpenRegularLane(path, /*detects_mapped_writes=*/false);
+  return lane.ok() && IsBamLane(**lane);
 }
 
-absl::Status ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
+absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
+  BamInputs inputs;
+  std::set<std::string> known_lines;
   for (size_t input_index = 0; input_index < lanes_by_input.size(); ++input_index) {
     for (size_t lane_index = 0; lane_index < lanes_by_input[input_index].size(); ++lane_index) {
       std::unique_ptr<LaneFile>& lane = lanes_by_input[input_index][lane_index];
-      if (!lane->GetSize().has_value() || !IsBamFile(lane->GetPath())) continue;
-      UniqueFd file(open(lane->GetPath().c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file.IsValid()) return MakeErrnoError("cannot open input %s", lane->GetPath());
-      FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());
-      EncodingRequest request;
-      request.set_fastq_mates(SelectMates(lanes_by_input, input_index, lane_index));
-      lane = std::make_unique<BamLane>(std::move(lane), std::move(file), std::move(pipe), request);
+      if (!IsBamLane(*lane)) continue;
+      inputs.has_bam_lane = true;
+      const absl::StatusOr<std::string> text = ReadReadGroupLines(*lane);
+      FF_RETURN_IF_ERROR(AddContext(text.status(), lane->GetPath()));
+      for (const absl::string_view line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
+        if (known_lines.emplace(line).second) inputs.read_group_lines.emplace_back(line);
+      }
+      const MateSelection mates = SelectMates(lanes_by_input, input_index, lane_index);
+      lane = ConvertBamLane(std::move(lane), mates);
     }
   }
-  return absl::OkStatus();
+  return inputs;
+}
+
+std::unique_ptr<LaneFile> OpenSequentialLane(const proto::Location& location, uint32_t bam_mates,
+                                             const StorageAccess& access) {
+  std::unique_ptr<LaneFile> lane = OpenStoredLane(location, [access] { return access; });
+  if (bam_mates == EncodingRequest::NO_MATES) return lane;
+  return ConvertBamLane(std::move(lane), static_cast<MateSelection>(bam_mates));
 }
 
 }  // namespace flockfork

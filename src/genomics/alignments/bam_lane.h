@@ -8,8 +8,17 @@ namespace flockfork {
 // Decides by the content of the regular file `path`.
 bool IsBamFile(const std::string& path);
 
-// Replaces each lane that is a regular BAM file with a stream of its reads in FASTQ. A file that is
+struct BamInputs {
+  bool has_bam_lane = false;
+  std::vector<std::string> read_group_lines;  // The distinct @RG lines of their headers.
+};
+
+// Replaces each BAM lane that can be reopened with a stream of its reads in FASTQ. A file that is
 // the same lane of both inputs gives its first mates to one and its second mates to the other.
-absl::Status ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input);
+absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input);
+
+// Works as a LaneOpener.
+std::unique_ptr<LaneFile> OpenSequentialLane(const proto::Location& location, uint32_t bam_mates,
+                                             const StorageAccess& access);
 
 }  // namespace flockfork

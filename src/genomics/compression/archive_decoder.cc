@@ -5,6 +5,12 @@
 
 namespace flockfork {
 
+bool HasArchiveSignature(std::string_view prefix) {
+  const bool is_skippable_zstd_frame = prefix.find("\x2a\x4d\x18") == 1;
+  return prefix.starts_with("BZh") || prefix.starts_with("\xfd\x37zX") ||
+         prefix.starts_with("\x28\xb5\x2f\xfd") || is_skippable_zstd_frame;
+}
+
 ArchiveDecoder::ArchiveDecoder(ChunkReader read_chunk)
     : read_chunk_(std::move(read_chunk)), archive_(archive_read_new()) {
   deferred_error_ = OpenArchive();

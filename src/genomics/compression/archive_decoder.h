@@ -9,6 +9,11 @@ struct archive;
 
 namespace flockfork {
 
+inline constexpr size_t kArchiveSignatureBytes = 4;
+
+// Returns whether a file that starts with `prefix` may be compressed for ArchiveDecoder.
+bool HasArchiveSignature(std::string_view prefix);
+
 // Decompresses zstd, bzip2 and xz with libarchive, which passes other bytes through unchanged.
 class ArchiveDecoder {
  public:
@@ -17,7 +22,8 @@ class ArchiveDecoder {
   ArchiveDecoder& operator=(const ArchiveDecoder&) = delete;
   ~ArchiveDecoder();
 
-  // These work as in GzipDecoder.
+  // Fills `buffer`, and returns the text in it, which is empty at the end of the file. Returns all
+  // the text that precedes a corrupt or truncated part before it returns the error.
   absl::StatusOr<std::string_view> ReadText(std::span<char> buffer);
   uint64_t GetStoredOffset() const;
 

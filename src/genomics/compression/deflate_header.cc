@@ -104,4 +104,13 @@ std::optional<ByteSet> ParseDynamicHeader(std::string_view bytes, uint64_t bit_o
   return literals;
 }
 
+bool IsEmptyBlock(std::string_view bytes, uint64_t bit_offset) {
+  constexpr uint32_t kNonFinalFixedBits = 0b010;
+  if (bit_offset / 8 + kMaxHeaderBytes > bytes.size()) return false;
+  BitReader reader(bytes.data(), bit_offset);
+  const uint32_t type_bits = reader.ReadBits(3);
+  if (type_bits == kNonFinalFixedBits) return reader.ReadBits(7) == 0;
+  return type_bits == 0 && BitReader(bytes.data(), (bit_offset + 10) / 8 * 8).ReadBits(16) == 0;
+}
+
 }  // namespace flockfork

@@ -13,4 +13,7 @@ using ByteSet = std::bitset<256>;
 // at `bit_offset`, returns the literals that have a code in it.
 std::optional<ByteSet> ParseDynamicHeader(std::string_view bytes, uint64_t bit_offset);
 
+// Returns whether a non-final stored or fixed block without text, as from a flush, starts there.
+bool IsEmptyBlock(std::string_view bytes, uint64_t bit_offset);
+
 }  // namespace flockfork

@@ -32,16 +32,6 @@ inline SharedBytes ShareString(std::string bytes) {
   return {*owner, owner};
 }
 
-// Extends the last of `parts` instead if `part` continues it.
-inline void AppendPart(std::vector<SharedBytes>& parts, const SharedBytes& part) {
-  if (parts.empty() || parts.back().owner != part.owner ||
-      parts.back().bytes.end() != part.bytes.begin()) {
-    if (!part.bytes.empty()) parts.push_back(part);
-    return;
-  }
-  parts.back().bytes = {parts.back().bytes.begin(), part.bytes.end()};
-}
-
 // Returns the next stored bytes of a file, and none at its end.
 using ChunkReader = std::function<absl::StatusOr<SharedBytes>()>;
 

@@ -109,9 +109,6 @@ absl::Status ConvertBamToFastq(MateSelection selection) {
   const HtsFile input(hts_open("-", "r"), hts_close);
   HtsFile output(hts_open("-", "wf"), hts_close);
   if (input == nullptr || output == nullptr) return MakeErrnoError("hts_open failed");
-  if (hts_check_EOF(input.get()) != 1) {
-    return absl::DataLossError("the BAM file is truncated: it has no end marker");
-  }
   hts_set_opt(output.get(), FASTQ_OPT_RNUM, 1);
   hts_set_opt(output.get(), FASTQ_OPT_AUX, nullptr);  // Selects all tags.
   const BamHeader header(sam_hdr_read(input.get()), sam_hdr_destroy);

@@ -16,7 +16,7 @@ constexpr size_t kBlockBytes = size_t{64} << 10;
 }  // namespace
 
 absl::Status MakeModifiedFileError() {
-  return absl::AbortedError("the file was modified while flockfork map was reading it");
+  return absl::FailedPreconditionError("the file was modified while flockfork map was reading it");
 }
 
 absl::StatusOr<size_t> CheckedFileReader::ReadRange(uint64_t offset, std::span<char> buffer) const {

@@ -10,7 +10,9 @@
 #include "base/file_io.h"
 #include "genomics/lanes/checked_file_reader.h"
 #include "genomics/lanes/lane_paths.h"
+#include "genomics/lanes/stored_lane.h"
 #include "genomics/lanes/stream_lane.h"
+#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -36,6 +38,13 @@ class RegularLane : public LaneFile {
   absl::Status CheckUnchanged() const override {
     if (reader_.has_value()) FF_RETURN_IF_ERROR(reader_->CheckAllBlocks());
     return CheckFileStatus();
+  }
+
+  absl::StatusOr<std::unique_ptr<LaneFile>> ReopenLane() const override {
+    UniqueFd fd(fcntl(fd_.Get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+    if (!fd.IsValid()) return MakeErrnoError("cannot open input %s", GetPath());
+    return std::make_unique<RegularLane>(GetPath(), std::move(fd), initial_status_,
+                                         /*detects_mapped_writes=*/false);
   }
 
  private:
@@ -71,9 +80,21 @@ std::optional<int> ParseDescriptorPath(absl::string_view path) {
   return has_prefix && absl::SimpleAtoi(path, &fd) ? std::optional(fd) : std::nullopt;
 }
 
+absl::StatusOr<std::unique_ptr<LaneFile>> OpenLocatedLane(const std::string& path,
+                                                          JobStorage& storage) {
+  FF_ASSIGN_OR_RETURN(std::unique_ptr<LaneFile> lane, OpenRegularLane(path));
+  FF_ASSIGN_OR_RETURN(const std::optional<proto::Location> location, storage.ResolveInput(path));
+  if (!location.has_value()) return lane;
+  if (location->size_bytes() != lane->GetSize()) return AddContext(MakeModifiedFileError(), path);
+  lane->SetLocation(*location);
+  return lane;
+}
+
 using StreamIds = std::set<std::pair<dev_t, ino_t>>;
 
-absl::StatusOr<std::unique_ptr<LaneFile>> OpenLane(const std::string& path, StreamIds& stream_ids) {
+absl::StatusOr<std::unique_ptr<LaneFile>> OpenLane(const std::string& path, JobStorage& storage,
+                                                   StreamIds& stream_ids) {
+  if (IsUrl(path)) return OpenUrlLane(path, storage);
   struct stat status {};
   if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) {
     return MakeErrnoError("cannot open input %s", path);
@@ -81,7 +102,7 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenLane(const std::string& path, Stre
   const std::optional<int> inherited_fd = ParseDescriptorPath(path);
   const bool is_stream = path == "-" || S_ISFIFO(status.st_mode) ||
                          (inherited_fd.has_value() && !S_ISREG(status.st_mode));
-  if (!is_stream) return OpenRegularLane(path);
+  if (!is_stream) return OpenLocatedLane(path, storage);
 
   if (!stream_ids.emplace(status.st_dev, status.st_ino).second) {
     return absl::InvalidArgumentError(absl::StrFormat(
@@ -127,7 +148,8 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& pat
   return std::make_unique<RegularLane>(path, std::move(fd), status, detects_mapped_writes);
 }
 
-absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs) {
+absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs,
+                                                      JobStorage& storage) {
   std::vector<LaneFiles> lanes_by_input;
   std::vector<StreamLane*> streams;
   StreamIds stream_ids;
@@ -135,9 +157,10 @@ absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::strin
     LaneFiles& lanes = lanes_by_input.emplace_back();
     for (const std::string& path : SplitLanePaths(input)) {
       if (path.empty()) {
-        return absl::InvalidArgumentError(absl::StrFormat("--input '%s' has an empty path", input));
+        return absl::InvalidArgumentError(
+            absl::StrFormat("--input '%s' has an empty path", RedactUrl(input)));
       }
-      FF_ASSIGN_OR_RETURN(lanes.emplace_back(), OpenLane(path, stream_ids));
+      FF_ASSIGN_OR_RETURN(lanes.emplace_back(), OpenLane(path, storage, stream_ids));
       auto* const stream = dynamic_cast<StreamLane*>(lanes.back().get());
       if (stream != nullptr && inputs.size() > 1) {
         for (StreamLane* const other_stream : streams) stream->LinkStream(*other_stream);

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "genomics/compression/shared_bytes.h"
+#include "storage/job_storage.h"
 
 namespace flockfork {
 
 // The stored bytes of one lane.
 class LaneFile {
  public:
-  explicit LaneFile(std::string path) : path_(std::move(path)) {}
+  explicit LaneFile(std::string path) { location_.set_name(std::move(path)); }
   virtual ~LaneFile() = default;
 
   // Works as a ChunkReader.
@@ -29,14 +30,27 @@ class LaneFile {
 
   // Returns std::nullopt for a stream.
   virtual std::optional<uint64_t> GetSize() const = 0;
-  const std::string& GetPath() const { return path_; }
+  const std::string& GetPath() const { return location_.name(); }
+
+  // Returns another reader of the lane, from its start. Fails if it can be read only once.
+  virtual absl::StatusOr<std::unique_ptr<LaneFile>> ReopenLane() const {
+    return absl::UnimplementedError("a stream can be read only once");
+  }
+
+  // Has only a name if no other host can read the stored bytes.
+  const proto::Location& GetLocation() const { return location_; }
+  void SetLocation(proto::Location location) { location_ = std::move(location); }
+  // Returns an EncodingRequest::MateSelection, which is not 0 if the location has the lane as BAM.
+  virtual uint32_t GetBamMates() const { return 0; }
+  // Returns whether ReadRange and other hosts get the bytes of ReadChunk.
+  bool HasRanges() const { return GetSize().has_value() && location_.size_bytes() > 0; }
 
  private:
   // Returns 0 only at the end of the file.
   virtual absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                            const std::stop_token& stop_token) = 0;
 
-  std::string path_;
+  proto::Location location_;
 };
 
 using LaneFiles = std::vector<std::unique_ptr<LaneFile>>;
@@ -48,6 +62,7 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenRegularLane(const std::string& pat
 
 // Opens the lanes of each `--input` value. The streams of two inputs refer to each other, so none
 // may be destroyed while another is being read.
-absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs);
+absl::StatusOr<std::vector<LaneFiles>> OpenInputLanes(std::span<const std::string> inputs,
+                                                      JobStorage& storage);
 
 }  // namespace flockfork

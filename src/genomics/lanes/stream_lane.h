@@ -20,7 +20,6 @@ class StreamLane : public LaneFile {
 
   std::optional<uint64_t> GetSize() const override { return std::nullopt; }
 
- protected:
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override;
 

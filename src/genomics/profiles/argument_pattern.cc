@@ -1,15 +1,10 @@
 #include "genomics/profiles/argument_pattern.h"
 
 #include <absl/strings/str_split.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 
 namespace flockfork {
-
-bool MatchesGlob(const std::string& glob, const std::string& text) {
-  return fnmatch(glob.c_str(), text.c_str(), FNM_EXTMATCH) == 0;
-}
 
 size_t MatchLeadingArguments(const std::string& pattern, std::span<const std::string> arguments) {
   size_t match_count = 0;

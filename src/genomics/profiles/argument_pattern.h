@@ -11,10 +11,9 @@
 #include <string_view>
 #include <vector>
 
-namespace flockfork {
+#include "base/glob.h"
 
-// fnmatch(3) with FNM_EXTMATCH.
-bool MatchesGlob(const std::string& glob, const std::string& text);
+namespace flockfork {
 
 inline bool IsOption(std::string_view argument) { return argument.starts_with('-'); }
 

@@ -37,7 +37,7 @@ SequenceFormat DetectSequenceFormat(const std::filesystem::path& path) {
       OpenRegularLane(path, /*detects_mapped_writes=*/false);
   if (!file.ok()) return SequenceFormat::kNone;
   LaneDecoder decoder(**file);
-  LineScanner lines(decoder);
+  LineScanner lines(decoder, /*offset=*/0);
   return DetectFormatOfLines(lines);
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
-#include <string>
 #include <utility>
 
 #include "genomics/reads/record_parser.h"
@@ -14,20 +12,21 @@ namespace flockfork {
 class MateTracker {
  public:
   // Call it for consecutive records. Returns whether the input can be cut before this one.
+  // `repeats_name` says that it has the template name of the previous record.
   //
   // Interleaved mates are recognized by equal names (minimap2, bwa) or by position (bowtie2).
   // An odd index is a boundary only where the names show that a pair has just ended.
-  bool AddRecord(uint64_t record_index, std::string_view template_name) {
-    const bool is_mate = previous_name_ == template_name;
+  bool AddRecord(uint64_t record_index, bool repeats_name) {
+    const bool is_mate = has_previous_record_ && repeats_name;
     const bool is_boundary =
-        previous_name_.has_value() && !is_mate && (was_mate_ || record_index % 2 == 0);
+        has_previous_record_ && !is_mate && (was_mate_ || record_index % 2 == 0);
     was_mate_ = is_mate;
-    previous_name_ = template_name;
+    has_previous_record_ = true;
     return is_boundary;
   }
 
  private:
-  std::optional<std::string> previous_name_;
+  bool has_previous_record_ = false;
   bool was_mate_ = false;  // The previous record had the name of the one before it.
 };
 
@@ -64,10 +63,10 @@ class CutSelector {
 
   // Call it for the next record of the first input whenever HasReachedTarget is true. A program
   // with batches relates no records across their ends, whatever their names.
-  bool ShouldCutBefore(uint64_t record_index, std::string_view template_name) {
+  bool ShouldCutBefore(uint64_t record_index, bool repeats_name) {
     if (batch_base_count_ > 0) return true;
     // kraken2 and hisat2 drop a FASTA record without bases at the end of their input.
-    return mate_tracker_.AddRecord(record_index, template_name) && !ends_with_empty_fasta_record_;
+    return mate_tracker_.AddRecord(record_index, repeats_name) && !ends_with_empty_fasta_record_;
   }
 
   uint64_t GetBaseCount() const { return base_count_; }

@@ -66,8 +66,9 @@ TEST(LaneDecoderTest, DecodesHeadersAndTrailersThatCrossChunks) {
       unread_bytes.remove_prefix(chunk.size());
       return SharedBytes{chunk};
     });
-    EXPECT_EQ(decoder.ReadBlock().value().text.bytes, text + text) << chunk_bytes;
-    EXPECT_EQ(decoder.ReadBlock().value().text.bytes, "");
+    std::string actual_text;
+    while (!decoder.HasEnded()) actual_text += decoder.ReadPiece().value();
+    EXPECT_EQ(actual_text, text + text) << chunk_bytes;
   }
 }
 

@@ -7,15 +7,11 @@ namespace flockfork {
 
 // Leaves unread_text_ empty only at the end of the text.
 absl::Status LineScanner::FillText() {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   while (unread_text_.empty() && !has_source_ended_) {
     FF_ASSIGN_OR_RETURN(unread_text_, source_.ReadText());
     has_source_ended_ = unread_text_.empty();
     if (!has_source_ended_) is_piece_end_inside_line_ = unread_text_.back() != '\n';
     piece_end_offset_ += unread_text_.size();
-    if (GetUnreadOffset() == 0 && unread_text_.starts_with(kByteOrderMark)) {
-      unread_text_.remove_prefix(kByteOrderMark.size());
-    }
   }
   return absl::OkStatus();
 }
@@ -28,6 +24,7 @@ bool LineScanner::EndsAtFrameBoundary() const {
 }
 
 absl::Status LineScanner::ReadLine() {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   FF_RETURN_IF_ERROR(FillText());
   if (unread_text_.empty()) return absl::OkStatus();
 
@@ -46,6 +43,9 @@ absl::Status LineScanner::ReadLine() {
   std::string_view line = unread_text_.substr(0, line_end);
   unread_text_.remove_prefix(std::min(line.size() + 1, unread_text_.size()));
   if (!joined_line_.empty()) line = joined_line_ += line;
+  if (line_offset_ == 0 && line.starts_with(kByteOrderMark)) {
+    line.remove_prefix(kByteOrderMark.size());
+  }
   line_ = StripCarriageReturns(line);
   return absl::OkStatus();
 }

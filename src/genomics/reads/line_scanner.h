@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/status.h"
-#include "genomics/compression/text_block.h"
 
 namespace flockfork {
 
@@ -18,8 +17,8 @@ class TextSource {
   // Returns the next piece of text, which is valid until the next call, and empty at the end.
   virtual absl::StatusOr<std::string_view> ReadText() = 0;
 
-  // Valid at the end.
-  virtual std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return std::nullopt; }
+  // Valid at the end. Returns the size of the last block of BGZF without an end marker, or else 0.
+  virtual size_t GetLastBgzfMemberBytes() const { return 0; }
   virtual bool IsCompressed() const { return false; }
 };
 
@@ -38,7 +37,8 @@ class LineScanner {
  public:
   static constexpr size_t kMaxLineBytes = size_t{1} << 30;
 
-  explicit LineScanner(TextSource& source) : source_(source) {}
+  // `source` starts at `offset` of the file's text.
+  LineScanner(TextSource& source, uint64_t offset) : source_(source), piece_end_offset_(offset) {}
 
   // Returns the current line without its line end, or std::nullopt at the end of the text and
   // after an error. The view is valid until the first PeekLine after ConsumeLine.
@@ -56,7 +56,8 @@ class LineScanner {
   // Returns the offset of the current line, or of the end of the text.
   uint64_t GetOffset() const { return line_.has_value() ? line_offset_ : GetUnreadOffset(); }
   const absl::Status& GetStatus() const { return status_; }
-  std::optional<UnmarkedBgzfEnd> GetUnmarkedBgzfEnd() const { return source_.GetUnmarkedBgzfEnd(); }
+  size_t GetLastBgzfMemberBytes() const { return source_.GetLastBgzfMemberBytes(); }
+  bool EndsInsideLine() const { return is_piece_end_inside_line_; }
   // Valid at the end. Returns whether compressed text ends inside a line, at a size at which a
   // parallel compressor ends a frame.
   bool EndsAtFrameBoundary() const;
@@ -84,7 +85,7 @@ class LineScanner {
 
   TextSource& source_;
   std::string_view unread_text_;  // A suffix of the source's last piece.
-  uint64_t piece_end_offset_ = 0;
+  uint64_t piece_end_offset_;
   bool has_source_ended_ = false;
   bool is_piece_end_inside_line_ = false;
   std::string joined_line_;  // Holds a line that continues in another piece.

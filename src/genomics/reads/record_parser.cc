@@ -14,8 +14,6 @@ namespace {
 
 constexpr char kFastqMarker = '@';
 constexpr char kFastaMarker = '>';
-constexpr size_t kCacheLineBytes = 64;
-constexpr size_t kPrefetchDistanceBytes = 4096;
 
 void AppendText(std::string* text, std::string_view part, std::string_view suffix = "") {
   if (text != nullptr) text->append(part).append(suffix);
@@ -79,11 +77,11 @@ absl::Status RecordParser::CheckFileEnd() const {
         "compressor ends a frame; if it is complete, decompress it",
         GetOffset()));
   }
-  const std::optional<UnmarkedBgzfEnd> end = lines_.GetUnmarkedBgzfEnd();
-  if (!end.has_value()) return absl::OkStatus();
+  const size_t block_bytes = lines_.GetLastBgzfMemberBytes();
+  if (block_bytes == 0) return absl::OkStatus();
   const bool is_block_full =
-      end->block_bytes + max_fasta_line_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
-  if (!is_block_full && !end->is_inside_line) return absl::OkStatus();
+      block_bytes + max_fasta_line_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
+  if (!is_block_full && !lines_.EndsInsideLine()) return absl::OkStatus();
   return MakeRecordError(
       "the file seems truncated: it lacks the bgzip end-of-file marker, and ends after a full "
       "block or inside a line; if it is complete, convert it with `gzip -dc`");
@@ -127,10 +125,7 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
       separator.front() != '+' || quality.size() != bases.size()) {
     return false;
   }
-  // The text is in the cache of the core that has inflated it.
-  for (size_t offset = 0; offset < record_bytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(buffer.data() + std::min(kPrefetchDistanceBytes + offset, buffer.size()));
-  }
+  header_ = header;
   if (text != nullptr) text->append(buffer.data(), record_bytes);
   lines_.ConsumeBufferedLines(record_bytes);
   last_record_size_ = {header.size(), bases.size()};
@@ -139,7 +134,7 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
 }
 
 std::string_view RecordParser::GetTemplateName() const {
-  std::string_view name = header_.substr(1);
+  std::string_view name = GetHeader();
   name = name.substr(0, name.find(' '));
   name = name.substr(0, name.find('\t'));
   const bool has_mate_suffix =
@@ -220,8 +215,8 @@ absl::Status RecordParser::ReadFastaBody(std::string* text) {
 
 // An error of the line scanner takes precedence over `cause`, which is then only its symptom.
 absl::Status RecordParser::MakeRecordError(absl::string_view cause) const {
-  return AddContext(lines_.GetStatus().ok() ? absl::DataLossError(cause) : lines_.GetStatus(),
-                    absl::StrFormat("%s: record %d", path_, record_index_ + 1));
+  return AddRecordContext(lines_.GetStatus().ok() ? absl::DataLossError(cause) : lines_.GetStatus(),
+                          path_, record_index_);
 }
 
 }  // namespace flockfork

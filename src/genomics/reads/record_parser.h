@@ -13,13 +13,31 @@ struct RecordSize {
   size_t base_count = 0;
 };
 
+// What a parser knows between two records. The default is the start of a file.
+struct ParserState {
+  uint64_t text_offset = 0;
+  uint64_t record_index = 0;
+  char header_marker = '\0';
+  size_t max_fasta_line_bytes = 0;
+  bool is_file_start = true;  // Only that is checked for the signatures of other formats.
+};
+
+inline absl::Status AddRecordContext(const absl::Status& status, const std::string& path,
+                                     uint64_t record_index) {
+  return AddContext(status, absl::StrFormat("%s: record %d", path, record_index + 1));
+}
+
 // Reads and validates FASTQ or FASTA records. Errors name the file and the record, counted from 1.
 // Not thread-safe.
 class RecordParser {
  public:
-  // Only the start of a file is checked for the signatures of other formats.
-  RecordParser(std::string path, TextSource& source, bool is_file_start = true)
-      : path_(std::move(path)), lines_(source), is_file_start_(is_file_start) {}
+  RecordParser(std::string path, TextSource& source, const ParserState& state = {})
+      : path_(std::move(path)),
+        lines_(source, state.text_offset),
+        is_file_start_(state.is_file_start),
+        record_index_(state.record_index),
+        header_marker_(state.header_marker),
+        max_fasta_line_bytes_(state.max_fasta_line_bytes) {}
 
   // Skips blank lines, and returns whether another record follows.
   absl::StatusOr<bool> FindRecord();
@@ -33,7 +51,9 @@ class RecordParser {
   // Returns false, and consumes nothing, in any other case.
   bool ReadNormalizedRecord(std::string* text);
 
-  // Returns the name of the record that FindRecord found, without a suffix such as "/1".
+  // These two are valid after FindRecord and ReadNormalizedRecord. The header lacks its marker, and
+  // the name a suffix such as "/1".
+  std::string_view GetHeader() const { return header_.substr(1); }
   std::string_view GetTemplateName() const;
 
   // After FindRecord, returns the offset of the record found, or of the end of the text.
@@ -42,13 +62,7 @@ class RecordParser {
   const RecordSize& GetLastRecordSize() const { return last_record_size_; }
   char GetHeaderMarker() const { return header_marker_; }
   bool IsFasta() const { return header_marker_ == '>'; }
-  // Returns true only if another record follows and has a name. Reads no text.
-  bool IsBeforeNamedRecord() const {
-    const std::string_view text = lines_.GetBufferedText();
-    return text.size() > 1 && text[0] == header_marker_ && text[1] > ' ';
-  }
-  // Of the record that FindRecord found.
-  bool HasEmptyHeader() const { return header_.size() == 1; }
+  size_t GetMaxFastaLineBytes() const { return max_fasta_line_bytes_; }
 
   absl::Status MakeRecordError(absl::string_view cause) const;
 
@@ -63,11 +77,11 @@ class RecordParser {
   std::string path_;
   LineScanner lines_;
   bool is_file_start_;
-  uint64_t record_index_ = 0;
-  char header_marker_ = '\0';  // '@' or '>', as in the first record.
+  uint64_t record_index_;
+  char header_marker_;  // '@' or '>', as in the first record.
   std::string_view header_;
   RecordSize last_record_size_;
-  size_t max_fasta_line_bytes_ = 0;
+  size_t max_fasta_line_bytes_;
 };
 
 }  // namespace flockfork

@@ -6,34 +6,43 @@
 #include <deque>
 
 #include "genomics/reads/cut_selector.h"
-#include "genomics/reads/input_scanner.h"
 #include "genomics/reads/mate_name_check.h"
+#include "genomics/reads/record_cursor.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 namespace {
 
-// Parses all inputs in lockstep on the calling thread. Decompression, which takes most of the time,
-// runs on the scanners' threads.
+// Steps through the record summaries of all inputs in lockstep, on the calling thread.
 class LockstepCutter : public TaskCutter {
  public:
-  LockstepCutter(std::span<const std::string> inputs, std::vector<LaneFiles> lanes_by_input)
-      : inputs_(inputs.begin(), inputs.end()), lanes_by_input_(std::move(lanes_by_input)) {
+  LockstepCutter(std::vector<LaneFiles> lanes_by_input, JobStorage& storage, LaneOpener open_lane,
+                 CutOptions options)
+      : lanes_by_input_(std::move(lanes_by_input)),
+        storage_(storage),
+        open_lane_(std::move(open_lane)),
+        options_(std::move(options)) {
     for (const LaneFiles& lanes : lanes_by_input_) {
-      scanners_.push_back(std::make_unique<InputScanner>(lanes));
-      has_mate_lanes_ |= inputs_.size() > 1 && lanes.size() > 1;
+      cursors_.push_back(std::make_unique<RecordCursor>(
+          lanes, storage_, open_lane_,
+          [this, index = cursors_.size()] { return schedulers_[index].TakeRange(stop_token_); }));
+      has_mate_lanes_ |= lanes_by_input_.size() > 1 && lanes.size() > 1;
     }
   }
 
-  size_t GetInputCount() const override { return inputs_.size(); }
+  size_t GetInputCount() const override { return cursors_.size(); }
 
-  void SetBatchBaseCount(uint64_t base_count) override {
-    FF_CHECK(task_index_ == 0);
-    batch_base_count_ = base_count;
+  void SetScanPool(ScanPool pool) override {
+    pool_ = std::move(pool);
+    for (ScanScheduler& scheduler : schedulers_) scheduler.SetPool(pool_);
   }
 
-  void EnableCutsAtLaneEnds() override { cuts_at_lane_ends_ = true; }
-  void EnableBlankLinesAtFastaCuts() override { adds_blank_lines_ = true; }
-  void RequireReadNames() override { requires_read_names_ = true; }
+  absl::StatusOr<std::string> ReadText(const InputTask& task, size_t input_index) const override {
+    proto::TaskInput input;
+    FF_RETURN_IF_ERROR(ParseTaskPayload(task.payload.JoinParts(), input));
+    return ReadTaskText(input.reads(static_cast<int>(input_index)), storage_.GetAccess(),
+                        open_lane_);
+  }
 
   absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) override {
     FF_RETURN_IF_ERROR(PeekTask(0, stop_token).status());
@@ -44,7 +53,8 @@ class LockstepCutter : public TaskCutter {
 
   absl::StatusOr<const InputTask*> PeekTask(size_t skipped_count,
                                             const std::stop_token& stop_token) override {
-    for (const auto& scanner : scanners_) scanner->SetStopToken(stop_token);
+    stop_token_ = stop_token;
+    if (schedulers_.empty()) StartSchedulers();
     while (pending_tasks_.size() <= skipped_count) {
       FF_RETURN_IF_ERROR(status_);
       absl::StatusOr<InputTask> task = ScanTask();
@@ -55,107 +65,132 @@ class LockstepCutter : public TaskCutter {
   }
 
  private:
+  struct PayloadOwner {
+    std::string bytes;
+    std::vector<std::shared_ptr<const void>> spool_files;
+  };
+
+  void StartSchedulers() {
+    proto::ScanRequest globs;
+    for (const std::string& glob : options_.name_globs) globs.add_name_globs(glob);
+    for (const std::string& glob : options_.header_globs) globs.add_header_globs(glob);
+    for (const LaneFiles& lanes : lanes_by_input_) {
+      schedulers_.emplace_back(lanes, storage_, options_.scan_sizes, globs, pool_);
+    }
+  }
+
   absl::StatusOr<InputTask> ScanTask() {
     InputTask task{.first_record_index = record_index_};
-    CutSelector selector(task_index_++, batch_base_count_);
-    FF_ASSIGN_OR_RETURN(const bool has_first_record, scanners_[0]->FindRecord());
-    if (has_first_record) task.first_read_name = scanners_[0]->GetParser().GetTemplateName();
-    FF_RETURN_IF_ERROR(ScanUntilCut(selector));
-    FF_ASSIGN_OR_RETURN(const bool has_record, scanners_[0]->FindRecord());
-    if (scanners_.size() > 1) FF_RETURN_IF_ERROR(FindMate(has_record));
+    CutSelector selector(task_index_++, options_.batch_base_count);
+    FF_ASSIGN_OR_RETURN(const bool has_first_record, cursors_[0]->FindRecord());
+    if (has_first_record) {
+      task.first_name_matches = cursors_[0]->GetRecord().glob_matches & ~kHeaderGlobBit;
+    }
+    FF_RETURN_IF_ERROR(ScanUntilCut(selector, task));
+    FF_ASSIGN_OR_RETURN(const bool has_record, cursors_[0]->FindRecord());
+    if (cursors_.size() > 1) FF_RETURN_IF_ERROR(FindMate(has_record));
 
-    std::vector<std::vector<PayloadSegment>> segments_by_input;
-    for (const auto& scanner : scanners_) {
-      InputScanner::Records records = scanner->CutRecords();
-      if (segments_by_input.empty()) task.lane_ranges = std::move(records.lane_ranges);
-      if (adds_blank_lines_ && has_record && scanner->GetParser().IsFasta()) {
-        records.segments.back().blank_line_count = 1;
+    proto::TaskInput input;
+    const auto owner = std::make_shared<PayloadOwner>();
+    for (const auto& cursor : cursors_) {
+      RecordCursor::Records records = cursor->CutRecords();
+      if (input.reads().empty()) task.lane_ranges = std::move(records.lane_ranges);
+      if (options_.adds_blank_lines && has_record && cursor->IsFasta()) {
+        records.reads.set_literal_text("\n");
       }
-      segments_by_input.push_back(std::move(records.segments));
+      *input.add_reads() = std::move(records.reads);
+      std::ranges::unique_copy(records.spool_files, std::back_inserter(owner->spool_files));
     }
     task.record_count = record_index_ - task.first_record_index;
     task.base_count = selector.GetBaseCount();
     task.is_last = !has_record;
-    task.progress_fraction = task.is_last ? 1 : scanners_[0]->GetProgressFraction();
-    task.payload = EncodeTaskPayload(segments_by_input);
+    task.progress_fraction = task.is_last ? 1 : cursors_[0]->GetProgressFraction();
+    owner->bytes = input.SerializeAsString();
+    task.payload.AppendPart({owner->bytes, owner});
     return task;
   }
 
-  absl::Status ScanUntilCut(CutSelector& selector) {
-    InputScanner& scanner = *scanners_[0];
+  absl::Status ScanUntilCut(CutSelector& selector, InputTask& task) {
+    RecordCursor& first_cursor = *cursors_.front();
     for (;; ++record_index_) {
-      if (has_mate_lanes_ || requires_read_names_) FF_RETURN_IF_ERROR(CheckNextNames());
-      const bool has_reached_target = selector.HasReachedTarget();
-      if (has_reached_target || !scanner.GetParser().ReadNormalizedRecord(/*text=*/nullptr)) {
-        FF_ASSIGN_OR_RETURN(const bool has_record, scanner.FindRecord());
-        if (!has_record || (cuts_at_lane_ends_ && scanner.HasRecordsOfEarlierLane())) {
+      const bool needs_checks = NeedsChecks(first_cursor) || NeedsChecks(*cursors_.back());
+      if (needs_checks) {
+        if (has_mate_lanes_ || options_.requires_read_names) FF_RETURN_IF_ERROR(CheckNextNames());
+        FF_ASSIGN_OR_RETURN(const bool has_record, first_cursor.FindRecord());
+        if (!has_record || (options_.cuts_at_lane_ends && first_cursor.HasRecordsOfEarlierLane())) {
           return absl::OkStatus();
         }
-        if (has_reached_target &&
-            selector.ShouldCutBefore(record_index_, scanner.GetParser().GetTemplateName())) {
-          return absl::OkStatus();
-        }
-        FF_RETURN_IF_ERROR(scanner.GetParser().ReadRecord(/*text=*/nullptr));
       }
-      selector.AddRead(scanner.GetParser().GetLastRecordSize(), scanner.GetParser().IsFasta());
-      if (scanners_.size() > 1) {
-        FF_RETURN_IF_ERROR(SkipMate());
-        const RecordParser& mate_parser = scanners_[1]->GetParser();
-        selector.AddRead(mate_parser.GetLastRecordSize(), mate_parser.IsFasta());
+      if (selector.HasReachedTarget() &&
+          selector.ShouldCutBefore(record_index_, first_cursor.GetRecord().repeats_name)) {
+        return absl::OkStatus();
+      }
+      if (needs_checks) FF_RETURN_IF_ERROR(CheckRecordBodies());
+      for (const auto& cursor : cursors_) {
+        selector.AddRead(cursor->GetRecord().size, cursor->IsFasta());
+        task.has_matching_header |= (cursor->GetRecord().glob_matches & kHeaderGlobBit) != 0;
+        cursor->SkipRecord();
       }
       selector.FinishRecords();
     }
   }
 
+  static bool NeedsChecks(const RecordCursor& cursor) {
+    return !cursor.IsInsideRange() || cursor.GetRecord().HasEmptyHeader();
+  }
+
   absl::Status CheckNextNames() {
-    const auto continues_lane = [](const auto& scanner) {
-      return scanner->GetParser().IsBeforeNamedRecord();
-    };
-    if (std::ranges::all_of(scanners_, continues_lane)) return absl::OkStatus();
     bool starts_lane = false;
-    for (const auto& scanner : scanners_) {
-      FF_ASSIGN_OR_RETURN(const bool has_record, scanner->FindRecord());
+    for (const auto& cursor : cursors_) {
+      FF_ASSIGN_OR_RETURN(const bool has_record, cursor->FindRecord());
       if (!has_record) return absl::OkStatus();
-      const RecordParser& parser = scanner->GetParser();
-      if (requires_read_names_ && task_index_ > 1 && parser.HasEmptyHeader()) {
-        return parser.MakeRecordError(
+      if (options_.requires_read_names && task_index_ > 1 && cursor->GetRecord().HasEmptyHeader()) {
+        return cursor->MakeRecordError(
             "the read has no name, so the program's output for it would depend on the cuts; give "
             "every read a name");
       }
-      starts_lane |= parser.GetRecordIndex() == 0;
+      starts_lane |= cursor->IsAtLaneStart();
     }
     if (!has_mate_lanes_ || !starts_lane) return absl::OkStatus();
-    const std::string name(scanners_[0]->GetParser().GetTemplateName());
-    const std::string mate_name(scanners_[1]->GetParser().GetTemplateName());
+    FF_ASSIGN_OR_RETURN(const std::string name, cursors_[0]->ReadTemplateName());
+    FF_ASSIGN_OR_RETURN(const std::string mate_name, cursors_[1]->ReadTemplateName());
     if (mate_name_check_.AddPair(name, mate_name)) return absl::OkStatus();
-    return scanners_[1]->GetParser().MakeRecordError(
+    return cursors_[1]->MakeRecordError(
         absl::StrFormat("the read %s would be the mate of %s; list the lanes of both --input "
                         "options in the same order",
                         absl::CHexEscape(mate_name), absl::CHexEscape(name)));
   }
 
-  absl::Status SkipMate() {
-    if (scanners_[1]->GetParser().ReadNormalizedRecord(/*text=*/nullptr)) return absl::OkStatus();
+  absl::Status CheckRecordBodies() {
+    FF_RETURN_IF_ERROR(cursors_[0]->CheckRecordBody());
+    if (cursors_.size() == 1) return absl::OkStatus();
     FF_RETURN_IF_ERROR(FindMate(/*is_expected=*/true));
-    return scanners_[1]->GetParser().ReadRecord(/*text=*/nullptr);
+    return cursors_[1]->CheckRecordBody();
   }
 
   // `is_expected` tells whether the first input has record record_index_.
   absl::Status FindMate(bool is_expected) {
-    FF_ASSIGN_OR_RETURN(const bool has_mate, scanners_[1]->FindRecord());
+    FF_ASSIGN_OR_RETURN(const bool has_mate, cursors_[1]->FindRecord());
     if (has_mate == is_expected) return absl::OkStatus();
-    return absl::DataLossError(absl::StrFormat(
-        "%s: record %d: the mate is missing, because %s ends after %d records",
-        inputs_[has_mate ? 1 : 0], record_index_ + 1, inputs_[has_mate ? 0 : 1], record_index_));
+    return absl::DataLossError(
+        absl::StrFormat("%s: record %d: the mate is missing, because %s ends after %d records",
+                        JoinPaths(has_mate ? 1 : 0), record_index_ + 1, JoinPaths(has_mate ? 0 : 1),
+                        record_index_));
   }
 
-  const std::vector<std::string> inputs_;
+  std::string JoinPaths(size_t input_index) const {
+    return absl::StrJoin(lanes_by_input_[input_index], ",",
+                         [](std::string* text, const auto& lane) { *text += lane->GetPath(); });
+  }
+
   const std::vector<LaneFiles> lanes_by_input_;
-  std::vector<std::unique_ptr<InputScanner>> scanners_;
-  uint64_t batch_base_count_ = 0;
-  bool cuts_at_lane_ends_ = false;
-  bool adds_blank_lines_ = false;
-  bool requires_read_names_ = false;
+  JobStorage& storage_;
+  const LaneOpener open_lane_;
+  const CutOptions options_;
+  ScanPool pool_;
+  std::deque<ScanScheduler> schedulers_;
+  std::vector<std::unique_ptr<RecordCursor>> cursors_;
+  std::stop_token stop_token_;
   bool has_mate_lanes_ = false;
   MateNameCheck mate_name_check_;
   uint64_t task_index_ = 0;
@@ -174,12 +209,12 @@ std::string DescribeRecords(std::span<const LaneRange> lane_ranges) {
   });
 }
 
-absl::StatusOr<std::unique_ptr<TaskCutter>> TaskCutter::Open(std::span<const std::string> inputs,
-                                                             const LaneConverter& convert_lanes) {
-  FF_CHECK(inputs.size() == 1 || inputs.size() == 2);
-  FF_ASSIGN_OR_RETURN(std::vector<LaneFiles> lanes_by_input, OpenInputLanes(inputs));
-  if (convert_lanes) FF_RETURN_IF_ERROR(convert_lanes(lanes_by_input));
-  return std::make_unique<LockstepCutter>(inputs, std::move(lanes_by_input));
+std::unique_ptr<TaskCutter> TaskCutter::Create(std::vector<LaneFiles> lanes_by_input,
+                                               JobStorage& storage, LaneOpener open_lane,
+                                               CutOptions options) {
+  FF_CHECK(lanes_by_input.size() == 1 || lanes_by_input.size() == 2);
+  return std::make_unique<LockstepCutter>(std::move(lanes_by_input), storage, std::move(open_lane),
+                                          std::move(options));
 }
 
 }  // namespace flockfork

@@ -1,59 +1,28 @@
 #include "genomics/reads/task_cutter.h"
 
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <fstream>
-#include <list>
 
+#include "base/file_io.h"
 #include "base/pipe.h"
 #include "base/test_support.h"
 #include "genomics/lanes/lane_paths.h"
-#include "genomics/reads/parallel_gzip_decoder.h"
+#include "genomics/reads/record_summary.h"
+#include "genomics/reads/test_cutter.h"
 #include "genomics/reads/test_input.h"
+#include "proto/map_task.pb.h"
 
 namespace flockfork {
 namespace {
 
 using test_input::CompressMember;
 using test_input::GenerateFastq;
-using testing::AllOf;
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-struct CutInput {
-  std::vector<std::string> texts;  // Of each input, over all tasks.
-  std::vector<uint64_t> record_counts;
-  std::vector<InputTask> tasks;
-  size_t payload_bytes = 0;
-};
-
-absl::StatusOr<CutInput> CutAllTasks(const std::vector<std::string>& inputs,
-                                     uint64_t batch_base_count = 0) {
-  FF_ASSIGN_OR_RETURN(const auto cutter, TaskCutter::Open(inputs));
-  cutter->SetBatchBaseCount(batch_base_count);
-  CutInput result{.texts = std::vector<std::string>(inputs.size())};
-  uint64_t record_count = 0;
-  do {
-    FF_ASSIGN_OR_RETURN(InputTask task, cutter->CutTask({}));
-    const std::string payload = task.payload.JoinParts();
-    FF_ASSIGN_OR_RETURN(const auto texts, DecodeTaskPayload(payload));
-    for (size_t index = 0; index < texts.size(); ++index) result.texts.at(index) += texts[index];
-    EXPECT_EQ(task.first_record_index, record_count);
-    record_count += task.record_count;
-    result.payload_bytes += payload.size();
-    result.record_counts.push_back(task.record_count);
-    result.tasks.push_back(std::move(task));
-  } while (!result.tasks.back().is_last);
-  return result;
-}
-
-std::string GetCutError(const std::vector<std::string>& inputs) {
-  return std::string(CutAllTasks(inputs).status().message());
-}
 
 // Each record has 10,000 bases, the size of the first task.
 std::string GenerateFasta(const std::vector<std::string>& names) {
@@ -62,97 +31,37 @@ std::string GenerateFasta(const std::vector<std::string>& names) {
   return text;
 }
 
-std::string EncodeInRandomForm(std::string text, std::mt19937& random) {
-  if (random() % 3 == 0) absl::StrReplaceAll({{"\n@read", "\n\n@read"}}, &text);
-  if (random() % 3 == 0) absl::StrReplaceAll({{"ACGT", "AC\nGT"}}, &text);
-  if (random() % 3 == 0 && !text.empty()) text.pop_back();
-  if (random() % 3 == 0) absl::StrReplaceAll({{"\n", "\r\n"}}, &text);
-  if (random() % 3 == 0) text.insert(0, "\xef\xbb\xbf");
-  switch (random() % 6) {
-    case 0:
-      return text;
-    case 1:
-      return test_input::CompressMembers(text, 5000 + random() % 300'000);
-    case 2:
-      return test_input::CompressBgzf(text);
-    case 3:
-      return test_input::CompressWithFilter("zstd", text);
-    default:
-      return CompressMember(text);
-  }
-}
-
 void WriteText(const UniqueFd& fd, std::string_view text) {
   EXPECT_OK(WriteFully(fd.Get(), std::as_bytes(std::span(text))));
 }
 
-class TaskCutterTest : public testing::Test {
+class TaskCutterTest : public CutterTest {
  protected:
-  std::string CreateFile(std::string_view bytes) { return files_.emplace_back(bytes).GetPath(); }
+  std::string GetCutError(const std::vector<std::string>& inputs) {
+    return std::string(CutAllTasks(inputs).status().message());
+  }
 
   std::string CreateFifo(const std::string& name) {
     std::string path = directory_.GetPath() / name;
     EXPECT_EQ(mkfifo(path.c_str(), 0600), 0);
     return path;
   }
-
-  // Returns an `--input` value for the records of `text`, which is from GenerateFastq.
-  std::string CreateRandomLanes(std::string_view text, std::mt19937& random) {
-    std::string input;
-    while (random() % 3 != 0) {
-      const std::string lane_text(text.substr(0, text.find("@read", random() % (text.size() + 1))));
-      text.remove_prefix(lane_text.size());
-      input += CreateFile(EncodeInRandomForm(lane_text, random)) + ",";
-      if (random() % 4 == 0) input += CreateFile(EncodeInRandomForm("", random)) + ",";
-    }
-    return input + CreateFile(EncodeInRandomForm(std::string(text), random));
-  }
-
-  TemporaryDirectory directory_;
-  std::list<test_input::MemoryFile> files_;
 };
 
-TEST_F(TaskCutterTest, CutsAndTextsAreIndependentOfTheForm) {
-  const std::vector texts = {GenerateFastq(16'000, "/1"), GenerateFastq(16'000, "/2 comment")};
-  std::mt19937 random(1);
-  // Large batches make segments of stored bytes, with checkpoints.
-  for (const uint64_t batch_base_count : {0, 1'000'000}) {
-    const CutInput expected =
-        GetValue(CutAllTasks({CreateFile(texts[0]), CreateFile(texts[1])}, batch_base_count));
-    EXPECT_GT(expected.tasks.size(), 3);
-    for (int iteration = 0; iteration < 8; ++iteration) {
-      const CutInput actual = GetValue(
-          CutAllTasks({CreateRandomLanes(texts[0], random), CreateRandomLanes(texts[1], random)},
-                      batch_base_count));
-      EXPECT_EQ(actual.record_counts, expected.record_counts);
-      EXPECT_TRUE(actual.texts == texts);
-      EXPECT_TRUE(std::ranges::is_sorted(actual.tasks, {}, &InputTask::progress_fraction));
-      files_.clear();
-    }
-  }
-}
-
-TEST_F(TaskCutterTest, PayloadsAreAboutAsLargeAsGzipAndProgressFollowsRecords) {
+TEST_F(TaskCutterTest, PayloadsAreSmallAndProgressFollowsRecords) {
   const std::string text = GenerateFastq(40'000);
   const std::string gzip_bytes = CompressMember(text);
   for (const std::string& bytes : {text, gzip_bytes}) {
     for (const uint64_t batch_base_count : {0, 1'500'000}) {
-      const CutInput input = GetValue(CutAllTasks({CreateFile(bytes)}, batch_base_count));
+      const CutInput input = GetValue(CutAllTasks({CreateFile(bytes)}, {batch_base_count}));
       EXPECT_TRUE(input.texts[0] == text);
-      EXPECT_LT(input.payload_bytes, gzip_bytes.size() * 5 / 4);
+      EXPECT_LT(input.payload_bytes, input.tasks.size() * kGzipWindowBytes / 4);
       for (const InputTask& task : input.tasks) {
         EXPECT_NEAR(task.progress_fraction.value(),
                     (task.first_record_index + task.record_count) / 40'000.0, 0.02);
       }
     }
   }
-}
-
-TEST_F(TaskCutterTest, CutsGzipThatIsLargeEnoughForTwoThreads) {
-  const std::string text = GenerateFastq(250'000);
-  const std::string bytes = CompressMember(text);
-  ASSERT_GT(bytes.size(), ParallelGzipDecoder::kMaxRangeBytes);
-  EXPECT_TRUE(GetValue(CutAllTasks({CreateFile(bytes)}, 700'000)).texts[0] == text);
 }
 
 TEST_F(TaskCutterTest, TasksGrowAndCountBases) {
@@ -174,8 +83,8 @@ TEST_F(TaskCutterTest, CutsOnlyWhereBatchesEnd) {
   std::string text;
   for (int index = 0; index < 400; ++index) text += ">r\n" + std::string(100, 'A') + "\n";
   // 2,850 bases need 29 reads, which bwa rounds up to an even number.
-  EXPECT_THAT(CutAllTasks({CreateFile(text)}, 2850)->record_counts, ElementsAre(120, 210, 70));
-  EXPECT_THAT(CutAllTasks({CreateFile(text), CreateFile(text)}, 2850)->record_counts,
+  EXPECT_THAT(CutAllTasks({CreateFile(text)}, {2850})->record_counts, ElementsAre(120, 210, 70));
+  EXPECT_THAT(CutAllTasks({CreateFile(text), CreateFile(text)}, {2850})->record_counts,
               ElementsAre(60, 105, 150, 85));
 }
 
@@ -227,9 +136,10 @@ TEST_F(TaskCutterTest, RejectsUnreadableInputs) {
 
 TEST_F(TaskCutterTest, RejectsFileThatChangesAfterOpen) {
   Pipe pipe = GetValue(CreatePipe());
-  const std::string input = absl::StrCat("/dev/fd/", pipe.read_end.Get(), ",", CreateFile(">a\n"));
-  const auto cutter = GetValue(TaskCutter::Open({&input, 1}));
-  files_.back().AppendBytes(">b\n");
+  const std::string path = CreateFile(">a\n");
+  const std::string input = absl::StrCat("/dev/fd/", pipe.read_end.Get(), ",", path);
+  const auto cutter = GetValue(OpenCutter({input}));
+  std::ofstream(path, std::ios::app) << ">b\n";
   pipe.write_end = UniqueFd();
   EXPECT_THAT(cutter->CutTask({}).status().ToString(), HasSubstr("was modified"));
 }
@@ -287,7 +197,7 @@ TEST_F(TaskCutterTest, ReadsMatesFromOneWriterInEitherOrder) {
 TEST_F(TaskCutterTest, CutsBeforeAStreamEndsAndCanBeCancelled) {
   const Pipe pipe = GetValue(CreatePipe());
   const std::string input = absl::StrCat("/dev/fd/", pipe.read_end.Get());
-  const auto cutter = GetValue(TaskCutter::Open({&input, 1}));
+  const auto cutter = GetValue(OpenCutter({input}));
   WriteText(pipe.write_end, GenerateFastq(3000));
   const uint64_t peeked_index = GetValue(cutter->PeekTask(1, {}))->first_record_index;
   EXPECT_EQ(GetValue(cutter->CutTask({})).record_count, peeked_index);
@@ -296,16 +206,37 @@ TEST_F(TaskCutterTest, CutsBeforeAStreamEndsAndCanBeCancelled) {
   });
 }
 
-TEST_F(TaskCutterTest, DecoderRejectsDamagedPayloads) {
-  const std::string path = CreateFile(CompressMember(GenerateFastq(12'000)));
-  std::string payload = GetValue(CutAllTasks({path}, 550'000)).tasks.at(1).payload.JoinParts();
-  for (size_t size = 0; size < payload.size(); size = 2 * size + 1) {
-    EXPECT_THAT(DecodeTaskPayload(payload.substr(0, size)).status().ToString(),
-                HasSubstr("truncated"));
+TEST_F(TaskCutterTest, RemovesTheCopyOfAStreamWithItsLastTask) {
+  const std::string path = CreateFifo("fifo");
+  std::string text;
+  while (text.size() < size_t{20} << 20) text += GenerateFasta({absl::StrCat(text.size())});
+  const std::jthread writer([&] {
+    WriteText(UniqueFd(open(path.c_str(), O_WRONLY)), CompressMember(text, {}, {.level = 0}));
+  });
+  CutInput input = GetValue(CutAllTasks({path}));
+  EXPECT_TRUE(input.texts[0] == text);
+  const auto has_copy = [this](const std::string& payload) {
+    proto::TaskInput task;
+    EXPECT_OK(ParseTaskPayload(payload, task));
+    return ReadTaskText(task.reads(0), storage_.GetAccess(), OpenLane).ok();
+  };
+  const std::string first_payload = input.tasks[0].payload.JoinParts();
+  EXPECT_TRUE(has_copy(first_payload));
+  input.tasks.erase(input.tasks.begin(), input.tasks.end() - 1);
+  const TimePoint deadline = Clock::now() + 60s;
+  while (has_copy(first_payload)) ASSERT_LT(Clock::now(), deadline);
+  EXPECT_TRUE(has_copy(input.tasks[0].payload.JoinParts()));
+}
+
+TEST_F(TaskCutterTest, MatchesGlobsAgainstFirstNamesAndAllHeaders) {
+  const std::string path = CreateFile(GenerateFasta({"a", "b", "x/1", "c", "d e", "f", "g"}));
+  const CutInput input =
+      GetValue(CutAllTasks({path}, {.name_globs = {"b", "x"}, .header_globs = {"* e"}}));
+  ASSERT_THAT(input.record_counts, ElementsAre(2, 4, 1));
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(input.tasks[index].first_name_matches, index == 1 ? GetNameGlobBit(1) : 0);
+    EXPECT_EQ(input.tasks[index].has_matching_header, index == 1);
   }
-  payload[1000] ^= 1;
-  EXPECT_THAT(DecodeTaskPayload(payload).status().ToString(),
-              AllOf(HasSubstr("checkpoint"), HasSubstr("corrupt")));
 }
 
 TEST_F(TaskCutterTest, RefusesMateLanesInDifferentOrders) {

@@ -3,7 +3,6 @@
 
 #include <archive.h>
 #include <archive_entry.h>
-#include <sys/mman.h>
 #include <zlib.h>
 
 #include <array>
@@ -11,8 +10,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/file_io.h"
-#include "base/unique_fd.h"
 #include "genomics/lanes/lane_file.h"
 
 namespace flockfork::test_input {
@@ -30,16 +27,28 @@ inline std::string GenerateFastq(size_t record_count, std::string_view name_suff
   return text;
 }
 
-inline std::string CompressMember(std::string_view text, gz_header header = {}) {
+struct DeflateOptions {
+  int level = 1;
+  int strategy = Z_DEFAULT_STRATEGY;
+  size_t flush_interval_bytes = SIZE_MAX;
+};
+
+inline std::string CompressMember(std::string_view text, gz_header header = {},
+                                  const DeflateOptions& options = {}) {
   constexpr int kGzipWindowBits = 31;
   z_stream stream{};
-  FF_CHECK(deflateInit2(&stream, 1, Z_DEFLATED, kGzipWindowBits, 8, Z_DEFAULT_STRATEGY) == Z_OK);
+  FF_CHECK(deflateInit2(&stream, options.level, Z_DEFLATED, kGzipWindowBits, 8, options.strategy) ==
+           Z_OK);
   deflateSetHeader(&stream, &header);
-  std::string bytes(deflateBound(&stream, text.size()), '\0');
+  std::string bytes(2 * deflateBound(&stream, text.size()), '\0');
   stream.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(text.data()));
-  stream.avail_in = text.size();
   stream.next_out = reinterpret_cast<Bytef*>(bytes.data());
   stream.avail_out = bytes.size();
+  while (text.size() - stream.total_in > options.flush_interval_bytes) {
+    stream.avail_in = options.flush_interval_bytes;
+    FF_CHECK(deflate(&stream, Z_SYNC_FLUSH) == Z_OK);
+  }
+  stream.avail_in = text.size() - stream.total_in;
   FF_CHECK(deflate(&stream, Z_FINISH) == Z_STREAM_END);
   bytes.resize(stream.total_out);
   deflateEnd(&stream);
@@ -96,19 +105,6 @@ class StringLane : public LaneFile {
   }
 
   std::string_view bytes_;
-};
-
-class MemoryFile {
- public:
-  explicit MemoryFile(std::string_view bytes) { AppendBytes(bytes); }
-
-  void AppendBytes(std::string_view bytes) const {
-    FF_CHECK(WriteFully(fd_.Get(), std::as_bytes(std::span(bytes))).ok());
-  }
-  std::string GetPath() const { return absl::StrCat("/proc/self/fd/", fd_.Get()); }
-
- private:
-  UniqueFd fd_{memfd_create("reads", 0)};
 };
 
 }  // namespace flockfork::test_input

@@ -1,15 +1,10 @@
 #include "map/job/command_job_io.h"
 
-#include <filesystem>
-
-#include "genomics/alignments/bam_lane.h"
-#include "genomics/alignments/bam_read_groups.h"
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
 #include "map/job/independence_check.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
-#include "map/job/repeated_name_check.h"
 #include "map/job/sample_tasks.h"
 #include "output/output_path.h"
 #include "storage/url.h"
@@ -43,13 +38,13 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
   queue_.SetStorage(std::make_unique<JobStorage>(
       options_.data_path, options_.credentials,
       JobFileClient(guest::GetLocalSocketPath(), JobFileClient::GenerateToken())));
-  FF_ASSIGN_OR_RETURN(cutter_, TaskCutter::Open(options_.input_values, ConvertBamLanes));
   state_.UpdateValue(
-      [this](JobProgress& progress) { progress.input_count = cutter_->GetInputCount(); });
+      [this](JobProgress& progress) { progress.input_count = options_.input_values.size(); });
   return absl::OkStatus();
 }
 
 absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
+  FF_RETURN_IF_ERROR(input_.OpenLanes());
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
   RecordTime(&JobTimeline::fork_point);
   if (program_.input_count() != options_.input_values.size()) {
@@ -71,14 +66,11 @@ absl::Status CommandJobIo::StartMerge() {
   MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
                        ListLanePaths(options_)};
   std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
-  std::vector<std::string> bam_paths = ListLanePaths(options_);
-  std::erase_if(bam_paths, [](const std::string& path) {
-    std::error_code error;
-    return !std::filesystem::is_regular_file(path, error) || !IsBamFile(path);
-  });
-  options.has_bam_input = !bam_paths.empty();
-  FF_ASSIGN_OR_RETURN(std::vector<std::string> read_group_lines, ListBamReadGroups(bam_paths));
-  if (options.has_bam_input) encoding_.EnableBamInput(read_group_lines, options.collects_files);
+  const BamInputs& bam_inputs = input_.GetBamInputs();
+  options.has_bam_input = bam_inputs.has_bam_lane;
+  if (options.has_bam_input) {
+    encoding_.EnableBamInput(bam_inputs.read_group_lines, options.collects_files);
+  }
   options.has_read_groups = !options_.read_group_values.empty();
   if (HasTaskFiles()) queue_.EnableFileCollection(options.collects_files);
   encoding_.SetReadExtraction(GetReadExtraction(program_.merge_plan()));
@@ -94,14 +86,10 @@ absl::Status CommandJobIo::StartMerge() {
 }
 
 absl::Status CommandJobIo::ConfigureTasks() {
-  cutter_->SetBatchBaseCount(program_.batch_base_count());
-  if (encoding_.HasSeveralReadGroups()) cutter_->EnableCutsAtLaneEnds();
-  if (program_.merge_plan().repeats_last_fasta_line()) cutter_->EnableBlankLinesAtFastaCuts();
-  if (program_.merge_plan().needs_read_names() && !options_.allow_split_dependence)
-    cutter_->RequireReadNames();
+  input_.ConfigureCuts(program_, /*cuts_at_lane_ends=*/encoding_.HasSeveralReadGroups());
   // A job keeps its last clone, whose host the job that writes its input may need.
   if (options_.is_sorted && std::ranges::any_of(ListLanePaths(options_), IsStreamInput)) {
-    FF_RETURN_IF_ERROR(cutter_->PeekTask(0, {}).status());
+    FF_RETURN_IF_ERROR(input_.GetCutter().PeekTask(0, {}).status());
   }
   queue_.SetProgram(*parent_, program_.batch_base_count());
   output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
@@ -134,8 +122,8 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
 }
 
 absl::Status CommandJobIo::RunSamples() {
-  FF_ASSIGN_OR_RETURN(split_check_,
-                      RunSplitCheck(program_, options_.header_line_count, *cutter_, queue_));
+  FF_ASSIGN_OR_RETURN(split_check_, RunSplitCheck(program_, options_.header_line_count,
+                                                  input_.GetCutter(), queue_));
   RecordTime(&JobTimeline::split_check_end);
   return absl::OkStatus();
 }
@@ -147,15 +135,9 @@ absl::Status CommandJobIo::SubmitTasks() {
   if (options_.is_sorted && may_vary && output_->GetStream() != nullptr) {
     FF_RETURN_IF_ERROR(output_->GetStream()->StartSpool());
   }
-  FirstNameCheck first_name_check(program_);
-  RepeatedNameCheck name_check;
+  input_.StartTasks(split_check_.relates_equal_names);
   for (bool is_last = false; !is_last;) {
-    FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
-    if (!options_.allow_split_dependence) {
-      FF_RETURN_IF_ERROR(first_name_check.AddTask(task));
-      FF_RETURN_IF_ERROR(CheckRefusedHeaders(program_, task));
-    }
-    if (split_check_.relates_equal_names) FF_RETURN_IF_ERROR(name_check.AddTask(task));
+    FF_ASSIGN_OR_RETURN(InputTask task, input_.CutTask());
     if (!task.is_last) has_several_tasks_ = true;
     encoding_.AddRequest(task);
     TaskRecord record{.first_record_index = task.first_record_index,

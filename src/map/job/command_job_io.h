@@ -5,6 +5,7 @@
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/mergers/merged_files.h"
 #include "map/collection/collection_directory.h"
+#include "map/job/job_input.h"
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
 #include "map/job/split_check.h"
@@ -101,7 +102,7 @@ class CommandJobIo final : public JobIo {
 
   std::shared_ptr<JobParent> parent_;
   proto::ProgramDescription program_;
-  std::unique_ptr<TaskCutter> cutter_;
+  JobInput input_{options_, queue_};
   SplitCheckResult split_check_;
   std::atomic<bool> has_several_tasks_ = false;
   SideEffects side_effects_;

@@ -4,9 +4,21 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
-#include "genomics/profiles/argument_pattern.h"
+#include "base/glob.h"
+#include "genomics/reads/record_summary.h"
 
 namespace flockfork {
+namespace {
+
+absl::StatusOr<std::string> ReadFirstName(const TaskCutter& cutter, const InputTask& task) {
+  FF_ASSIGN_OR_RETURN(const std::string text, cutter.ReadText(task, /*input_index=*/0));
+  StringSource source(text);
+  RecordParser parser("task", source, {.is_file_start = false});
+  FF_ASSIGN_OR_RETURN(const bool has_record, parser.FindRecord());
+  return std::string(has_record ? parser.GetTemplateName() : "");
+}
+
+}  // namespace
 
 absl::Status MakeUnlistedCommandError(const proto::ProgramDescription& program) {
   if (!program.known_dependence().empty()) {
@@ -31,13 +43,28 @@ std::vector<absl::string_view> ListHeaderLines(const std::string& text) {
   return header_lines;
 }
 
-absl::Status CheckRefusedHeaders(const proto::ProgramDescription& program, const InputTask& task) {
-  if (program.refused_headers().empty()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const auto texts, DecodeTaskPayload(task.payload.JoinParts()));
-  for (const std::string& text : texts) {
+void HeaderCheck::AddGlobs(CutOptions& options) const {
+  for (const auto& rule : program_.first_name_rules()) options.name_globs.push_back(rule.glob());
+  for (const auto& rule : program_.refused_headers()) options.header_globs.push_back(rule.glob());
+}
+
+absl::Status HeaderCheck::AddTask(const TaskCutter& cutter, const InputTask& task) {
+  if (!first_task_.has_value()) {
+    first_task_ = task;
+  } else if (task.first_name_matches != first_task_->first_name_matches ||
+             program_.first_name_rules_size() > kMaxNameGlobCount) {
+    FF_RETURN_IF_ERROR(CheckFirstName(cutter, task));
+  }
+  return task.has_matching_header ? CheckRefusedHeaders(cutter, task) : absl::OkStatus();
+}
+
+absl::Status HeaderCheck::CheckRefusedHeaders(const TaskCutter& cutter,
+                                              const InputTask& task) const {
+  for (size_t input_index = 0; input_index < cutter.GetInputCount(); ++input_index) {
+    FF_ASSIGN_OR_RETURN(const std::string text, cutter.ReadText(task, input_index));
     for (const absl::string_view line : ListHeaderLines(text)) {
       const std::string header(line.substr(1));
-      for (const auto& rule : program.refused_headers()) {
+      for (const auto& rule : program_.refused_headers()) {
         if (!MatchesGlob(rule.glob(), header)) continue;
         return absl::FailedPreconditionError(absl::StrFormat(
             "the program's output depends on where the input is cut: the task for %s has the "
@@ -49,17 +76,18 @@ absl::Status CheckRefusedHeaders(const proto::ProgramDescription& program, const
   return absl::OkStatus();
 }
 
-absl::Status FirstNameCheck::AddTask(const InputTask& task) {
-  if (!first_name_.has_value()) first_name_ = task.first_read_name;
+absl::Status HeaderCheck::CheckFirstName(const TaskCutter& cutter, const InputTask& task) const {
+  FF_ASSIGN_OR_RETURN(const std::string name, ReadFirstName(cutter, task));
+  FF_ASSIGN_OR_RETURN(const std::string input_name, ReadFirstName(cutter, *first_task_));
   for (const auto& rule : program_.first_name_rules()) {
-    if (MatchesGlob(rule.glob(), task.first_read_name) == MatchesGlob(rule.glob(), *first_name_)) {
+    if (MatchesGlob(rule.glob(), name) == MatchesGlob(rule.glob(), input_name)) {
       continue;
     }
     return absl::FailedPreconditionError(absl::StrFormat(
         "the program's output depends on where the input is cut: the task for %s starts with the "
         "read %s, but the input with %s, and %s",
-        DescribeRecords(task.lane_ranges), absl::CHexEscape(task.first_read_name),
-        absl::CHexEscape(*first_name_), rule.reason()));
+        DescribeRecords(task.lane_ranges), absl::CHexEscape(name), absl::CHexEscape(input_name),
+        rule.reason()));
   }
   return absl::OkStatus();
 }

@@ -15,19 +15,21 @@ absl::Status MakeUnlistedCommandError(const proto::ProgramDescription& program);
 // Returns the header lines of a task's normalized FASTA or FASTQ `text`.
 std::vector<absl::string_view> ListHeaderLines(const std::string& text);
 
-// Fails if the header of a record of `task` is among the refused_headers of `program`.
-absl::Status CheckRefusedHeaders(const proto::ProgramDescription& program, const InputTask& task);
-
-// Applies the first_name_rules of `program` to consecutive tasks.
-class FirstNameCheck {
+// Applies the first_name_rules and refused_headers of `program` to consecutive tasks. The scans
+// match the globs, so a task is read only to describe an error.
+class HeaderCheck {
  public:
-  explicit FirstNameCheck(const proto::ProgramDescription& program) : program_(program) {}
+  explicit HeaderCheck(const proto::ProgramDescription& program) : program_(program) {}
 
-  absl::Status AddTask(const InputTask& task);
+  void AddGlobs(CutOptions& options) const;
+  absl::Status AddTask(const TaskCutter& cutter, const InputTask& task);
 
  private:
+  absl::Status CheckFirstName(const TaskCutter& cutter, const InputTask& task) const;
+  absl::Status CheckRefusedHeaders(const TaskCutter& cutter, const InputTask& task) const;
+
   const proto::ProgramDescription& program_;
-  std::optional<std::string> first_name_;  // Of the whole input.
+  std::optional<InputTask> first_task_;
 };
 
 }  // namespace flockfork

@@ -46,8 +46,8 @@ class PeekedTaskSource : public TextSource {
     FF_RETURN_IF_ERROR(cutter_status_);
     has_ended_ = (*task)->is_last;
     cut_indexes_.insert((*task)->first_record_index);
-    FF_ASSIGN_OR_RETURN(texts_, DecodeTaskPayload((*task)->payload.JoinParts()));
-    return texts_[input_index_];
+    FF_ASSIGN_OR_RETURN(text_, cutter_.ReadText(**task, input_index_));
+    return text_;
   }
 
   const std::set<uint64_t>& GetCutIndexes() const { return cut_indexes_; }
@@ -59,7 +59,7 @@ class PeekedTaskSource : public TextSource {
   std::stop_token stop_token_;
   size_t task_index_ = 0;
   bool has_ended_ = false;
-  std::vector<std::string> texts_;
+  std::string text_;
   std::set<uint64_t> cut_indexes_;  // The first record of each task so far.
   absl::Status cutter_status_;
 };
@@ -88,6 +88,7 @@ absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordParser> parsers,
   SampledRecords records;
   records.inputs.resize(parsers.size());
   MateTracker tracker;
+  std::string previous_name;
   std::map<std::string, size_t> last_indexes_by_name;
   size_t byte_count = 0;
   size_t last_boundary_index = 0;
@@ -97,14 +98,14 @@ absl::StatusOr<SampledRecords> ReadFirstRecords(std::span<RecordParser> parsers,
     if (!has_record) return records;
     const size_t record_index = records.inputs[0].size();
     const uint64_t input_record_index = parsers[0].GetRecordIndex();
-    if (tracker.AddRecord(input_record_index, parsers[0].GetTemplateName())) {
+    const std::string_view name = parsers[0].GetTemplateName();
+    if (tracker.AddRecord(input_record_index, std::exchange(previous_name, name) == name)) {
       const bool is_full = record_index >= size_factor * kMaxRecordCount ||
                            byte_count >= size_factor * kMaxSampleBytes;
       if (is_full && last_boundary_index > 0) return records;
       last_boundary_index = records.boundary_indexes.emplace_back(record_index);
     }
-    size_t& last_index =
-        last_indexes_by_name.emplace(parsers[0].GetTemplateName(), record_index).first->second;
+    size_t& last_index = last_indexes_by_name.emplace(name, record_index).first->second;
     records.has_repeated_names |= std::exchange(last_index, record_index) + 1 < record_index;
     for (size_t input_index = 0; input_index < parsers.size(); ++input_index) {
       const size_t name_end_index = 1 + parsers[input_index].GetTemplateName().size();

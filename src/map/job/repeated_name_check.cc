@@ -6,10 +6,10 @@
 
 namespace flockfork {
 
-absl::Status RepeatedNameCheck::AddTask(const InputTask& task) {
-  FF_ASSIGN_OR_RETURN(const auto texts, DecodeTaskPayload(task.payload.JoinParts()));
+absl::Status RepeatedNameCheck::AddTask(const TaskCutter& cutter, const InputTask& task) {
+  FF_ASSIGN_OR_RETURN(const std::string text, cutter.ReadText(task, /*input_index=*/0));
   std::vector<uint64_t> new_hashes;
-  for (const absl::string_view line : ListHeaderLines(texts[0])) {
+  for (const absl::string_view line : ListHeaderLines(text)) {
     const absl::string_view name = line.substr(0, line.find_first_of(" \t")).substr(1);
     const uint64_t hash = std::hash<std::string_view>()({name.data(), name.size()});
     if (hashes_.contains(hash)) {

@@ -13,7 +13,7 @@ class RepeatedNameCheck {
   explicit RepeatedNameCheck(size_t max_name_count = 3'000'000) : max_name_count_(max_name_count) {}
 
   // Fails if the first input of `task` has a name of an earlier task.
-  absl::Status AddTask(const InputTask& task);
+  absl::Status AddTask(const TaskCutter& cutter, const InputTask& task);
 
  private:
   size_t max_name_count_;

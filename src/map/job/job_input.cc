@@ -1,0 +1,57 @@
+#include "map/job/job_input.h"
+
+#include "proto/map_task.pb.h"
+
+namespace flockfork {
+namespace {
+
+absl::StatusOr<proto::ScanResult> ParseScanResult(const ReceivedTask& task) {
+  FF_RETURN_IF_ERROR(AddContext(task.failure, "cannot scan the input"));
+  proto::ScanResult result;
+  if (result.ParseFromString(task.output)) return result;
+  return absl::InternalError("the result of a scan is malformed");
+}
+
+}  // namespace
+
+absl::Status JobInput::OpenLanes() {
+  FF_ASSIGN_OR_RETURN(lanes_by_input_, OpenInputLanes(options_.input_values, queue_.GetStorage()));
+  FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_));
+  return absl::OkStatus();
+}
+
+void JobInput::ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends) {
+  CutOptions options{.batch_base_count = program.batch_base_count(),
+                     .cuts_at_lane_ends = cuts_at_lane_ends,
+                     .adds_blank_lines = program.merge_plan().repeats_last_fasta_line()};
+  if (!options_.allow_split_dependence) {
+    options.requires_read_names = program.merge_plan().needs_read_names();
+    header_check_.emplace(program).AddGlobs(options);
+  }
+  cutter_ = TaskCutter::Create(std::move(lanes_by_input_), queue_.GetStorage(), OpenSequentialLane,
+                               std::move(options));
+}
+
+void JobInput::StartTasks(bool relates_equal_names) {
+  if (relates_equal_names) repeated_name_check_.emplace();
+  const auto submit_scan = [this](const proto::ScanRequest& request, const auto& on_finish) {
+    proto::TaskInput input;
+    *input.mutable_scan() = request;
+    TaskPayload payload;
+    payload.AppendPart(ShareString(input.SerializeAsString()));
+    queue_.SubmitTask({TaskKind::kScan, /*is_urgent=*/true}, std::move(payload),
+                      [on_finish](const ReceivedTask& task) { on_finish(ParseScanResult(task)); });
+  };
+  cutter_->SetScanPool({submit_scan, static_cast<size_t>(options_.fork_options.clone_count)});
+}
+
+absl::StatusOr<InputTask> JobInput::CutTask() {
+  FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
+  if (header_check_.has_value()) FF_RETURN_IF_ERROR(header_check_->AddTask(*cutter_, task));
+  if (repeated_name_check_.has_value()) {
+    FF_RETURN_IF_ERROR(repeated_name_check_->AddTask(*cutter_, task));
+  }
+  return task;
+}
+
+}  // namespace flockfork

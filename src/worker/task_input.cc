@@ -1,0 +1,44 @@
+#include "worker/task_input.h"
+
+#include "genomics/alignments/bam_lane.h"
+#include "genomics/reads/scan_task.h"
+
+namespace flockfork {
+namespace {
+
+// Translates the errors of storage_access.h into those of TaskContext.
+absl::StatusOr<std::string> ReadStorage(const TaskContext& context,
+                                        TaskContext::BlockingOperation operation) {
+  absl::StatusOr<std::string> result = context.RunUntilRedundant(std::move(operation));
+  const absl::Status& status = result.status();
+  if (status.ok() || absl::IsCancelled(status) || IsHostStorageError(status) ||
+      absl::IsDataLoss(status)) {
+    return result;
+  }
+  return absl::FailedPreconditionError(status.message());
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::string>> ReadTaskInput(const TaskContext& context,
+                                                       const proto::TaskInput& input) {
+  std::vector<std::string> texts;
+  for (const proto::TaskReads& reads : input.reads()) {
+    const auto read_text = [reads](const StorageAccess& access) {
+      return ReadTaskText(reads, access, OpenSequentialLane);
+    };
+    FF_ASSIGN_OR_RETURN(texts.emplace_back(), ReadStorage(context, read_text));
+  }
+  return texts;
+}
+
+absl::StatusOr<std::string> ScanTaskInput(const TaskContext& context,
+                                          const proto::ScanRequest& request) {
+  return ReadStorage(
+      context, [request](const StorageAccess& access) -> absl::StatusOr<std::string> {
+        FF_ASSIGN_OR_RETURN(const auto result, RunScanTask(request, access, OpenSequentialLane));
+        return result.SerializeAsString();
+      });
+}
+
+}  // namespace flockfork
