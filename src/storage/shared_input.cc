@@ -16,13 +16,18 @@ int64_t CountNanoseconds(const timespec& time) {
   return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
 }
 
-// A link or an unlink sets the change time too, and leaves the bytes as they are.
+bool IsRenamed(const proto::Location::SharedFile& file) {
+  struct stat status {};
+  return stat(file.path().path().c_str(), &status) != 0 || status.st_ino != file.inode();
+}
+
+// A link, an unlink or a rename sets the change time too, and leaves the bytes as they are.
 bool HasSameVersion(const proto::Location& location, const struct stat& status) {
   const proto::Location::SharedFile& file = location.shared_file();
   return static_cast<uint64_t>(status.st_size) == location.size_bytes() &&
          CountNanoseconds(status.st_mtim) == file.modification_time_ns() &&
          (CountNanoseconds(status.st_ctim) == file.change_time_ns() ||
-          status.st_nlink != file.link_count());
+          status.st_nlink != file.link_count() || IsRenamed(file));
 }
 
 }  // namespace
