@@ -52,7 +52,14 @@ enum class Opcode : uint64_t {
   kUnmap = 9,             // Unmaps the range. No answer.
   // A path of `size_bytes` follows. Opens it with O_PATH, and closes the previous such descriptor.
   kOpenPath = 10,
+  // These carry the write end of a pipe, to which they vmsplice(2) the range, or the first page of
+  // each of its up to kMaxHeldBlockCount 2 MiB blocks. No answer.
+  kHoldPages = 11,
+  kHoldBlocks = 12,
+  kQueryHoldSupport = 13,  // Answer: 1. An unknown opcode is answered with `argument`.
 };
+
+inline constexpr uint64_t kMaxHeldBlockCount = 8;
 
 struct Command {
   Opcode opcode{};

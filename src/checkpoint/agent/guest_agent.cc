@@ -61,6 +61,35 @@ int64_t ForkProbe() {
   return InvokeSyscall(SYS_openat, AT_FDCWD, &path[0], O_PATH | O_NOFOLLOW);
 }
 
+// Returns the attached descriptor, or -1. Ends the process if the daemon has closed the socket.
+int ReceiveSnapshotCommand(Command& command) {
+  iovec buffer{&command, sizeof command};
+  alignas(cmsghdr) int control[CMSG_SPACE(sizeof(int)) / sizeof(int)];
+  msghdr message;  // An initializer could become a call of memset.
+  message.msg_name = nullptr;
+  message.msg_namelen = 0;
+  message.msg_iov = &buffer;
+  message.msg_iovlen = 1;
+  message.msg_control = &control[0];
+  message.msg_controllen = sizeof control;
+  int& attached_fd = control[sizeof(cmsghdr) / sizeof(int)] = -1;
+  if (InvokeSyscall(SYS_recvmsg, 0, &message, MSG_WAITALL) != sizeof command) ExitProcess(0);
+  return attached_fd;
+}
+
+void HoldPages(const Command& command, int pipe_fd) {
+  const bool has_blocks = command.opcode == Opcode::kHoldBlocks;
+  iovec buffers[agent_protocol::kMaxHeldBlockCount];
+  for (uint64_t address = command.argument; iovec & buffer : buffers) {
+    buffer.iov_base = reinterpret_cast<void*>(address);
+    buffer.iov_len = has_blocks ? kPageSize : command.size_bytes;
+    address += kHugePageSize;
+  }
+  InvokeSyscall(SYS_vmsplice, pipe_fd, &buffers[0],
+                has_blocks ? command.size_bytes / kHugePageSize : 1, SPLICE_F_NONBLOCK);
+  InvokeSyscall(SYS_close, pipe_fd);
+}
+
 int64_t ExecuteSnapshotCommand(const Command& command) {
   switch (command.opcode) {
     case Opcode::kPopulate:
@@ -71,6 +100,8 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
       return OpenReceivedPath(command.size_bytes);
     case Opcode::kForkProbe:
       return ForkProbe();
+    case Opcode::kQueryHoldSupport:
+      return 1;
     default:
       return static_cast<int64_t>(command.argument);
   }
@@ -86,7 +117,12 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
   InvokeSyscall(SYS_close_range, 1, ~0U, 0);
   Command command;
   int64_t probe_pid = 0;
-  while (InvokeSyscall(SYS_recvfrom, 0, &command, sizeof command, MSG_WAITALL) == sizeof command) {
+  while (true) {
+    if (const int pipe_fd = ReceiveSnapshotCommand(command);
+        command.opcode == Opcode::kHoldPages || command.opcode == Opcode::kHoldBlocks) {
+      HoldPages(command, pipe_fd);
+      continue;
+    }
     if (command.opcode == Opcode::kUnmap) {
       InvokeSyscall(SYS_munmap, command.argument, command.size_bytes);
       continue;
@@ -99,7 +135,6 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
     }
     probe_pid = command.opcode == Opcode::kForkProbe ? answer : 0;
   }
-  ExitProcess(0);
 }
 
 // Runs in a short-lived child that shares the guest's memory, so that the snapshot is an orphan,

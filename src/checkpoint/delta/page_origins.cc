@@ -86,7 +86,8 @@ EqualRuns PageOrigins::FindEqualRuns(const PageOrigins& base, TimePoint deadline
   });
   const auto make_reader = [](const PageOrigins& origins) {
     return SnapshotReader{std::bind_front(&PageMap::ReadEntries, &origins.page_map_),
-                          std::bind_front(&SnapshotProcess::ReadBytes, origins.process_)};
+                          std::bind_front(&SnapshotProcess::ReadBytes, origins.process_),
+                          std::bind_front(&SnapshotProcess::HoldPages, origins.process_)};
   };
   const RangeSet shared_ranges =
       FindSharedFrames(make_reader(*this), make_reader(base), anonymous_ranges, deadline);

@@ -217,6 +217,28 @@ TEST_P(LazyFreeTest, PageThatIsReclaimedFromTheBaseIsNotEqual) {
 
 INSTANTIATE_TEST_SUITE_P(PageSizes, LazyFreeTest, testing::Values("Small_Free", "Huge_Free"));
 
+TEST_F(PageOriginsTest, ReadsTheBytesOfEqualFramesOnlyIfTheBaseCannotHoldThem) {
+  CaptureBase("Huge", "Nothing");
+  const pid_t base_pid = FindSnapshotPid();
+  ChangeAndCapture();
+  const auto reads_memory = [&] {
+    const auto count_read_bytes = [] {
+      return ParseNumber(FindField(GetValue(ReadProcFile(getpid(), "io")), "rchar"));
+    };
+    const uint64_t earlier_bytes = count_read_bytes();
+    runs_ = snapshot_->GetOrigins()->FindEqualRuns(*base_);
+    EXPECT_EQ(CountEqualPagesAt(kChangingAddress) + CountEqualPagesAt(kConstantAddress),
+              2 * kAllPages);
+    return count_read_bytes() - earlier_bytes >= 2 * kRangeBytes;
+  };
+  // On a busy machine, a hold can time out.
+  const TimePoint deadline = Clock::now() + PageHold::kTimeout;
+  EXPECT_TRUE(reads_memory() != CanPipesHoldPages() || Clock::now() > deadline);
+  kill(base_pid, SIGSTOP);
+  ASSERT_EQ(waitpid(base_pid, nullptr, WUNTRACED), base_pid);
+  EXPECT_TRUE(reads_memory());
+}
+
 TEST_F(PageOriginsTest, ScratchPagesOfEitherImageAreNotEqual) {
   StartGuest("Small", "Nothing");
   CaptureGuest({{kChangingAddress, 3 * kPageSize}});

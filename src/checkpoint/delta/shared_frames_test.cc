@@ -15,18 +15,24 @@ constexpr uint64_t kFrame = (uint64_t{1} << 40) + 1;
 // Each history has a process's entry for one page at the time of each successive read. Each step
 // of a history counts as a page move. The base's page is filled with 1, and the other with `value`.
 bool IsShared(const std::vector<uint64_t>& history, const std::vector<uint64_t>& base_history,
-              uint8_t value = 2, PageMoveCounter read_move_count = nullptr) {
+              uint8_t value = 2, PageMoveCounter read_move_count = nullptr,
+              bool can_hold_pages = false) {
   size_t read_count = 0;
   const auto make_reader = [&](const std::vector<uint64_t>& values, std::byte byte) {
-    return SnapshotReader{[&](uint64_t /*address*/, std::span<PageMapEntry> entries) {
-                            entries[0] = std::bit_cast<PageMapEntry>(
-                                values[std::min(read_count++, values.size() - 1)]);
-                            return absl::OkStatus();
-                          },
-                          [byte](uint64_t /*address*/, std::span<std::byte> bytes) {
-                            std::ranges::fill(bytes, byte);
-                            return absl::OkStatus();
-                          }};
+    return SnapshotReader{
+        [&](uint64_t /*address*/, std::span<PageMapEntry> entries) {
+          entries[0] =
+              std::bit_cast<PageMapEntry>(values[std::min(read_count++, values.size() - 1)]);
+          return absl::OkStatus();
+        },
+        [byte](uint64_t /*address*/, std::span<std::byte> bytes) {
+          std::ranges::fill(bytes, byte);
+          return absl::OkStatus();
+        },
+        [=](std::span<const PageHold> /*holds*/) -> absl::StatusOr<std::vector<UniqueFd>> {
+          if (can_hold_pages) return std::vector<UniqueFd>();
+          return absl::UnavailableError("can_hold_pages is false");
+        }};
   };
   if (!read_move_count) read_move_count = [&] { return std::min(read_count, history.size() - 1); };
   const AddressRange page{0, kPageSize};
@@ -66,6 +72,15 @@ TEST(SharedFramesTest, RejectsThatFrameIfTheMovesAreNotYetCounted) {
   constexpr uint64_t kReused = kPresent | kFrame;
   EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused},
                         /*value=*/2, [] { return 0; }));
+}
+
+TEST(SharedFramesTest, ComparesNoBytesOnlyIfTheFramesAreStillEqualDuringAHold) {
+  constexpr uint64_t kReused = kPresent | kFrame;
+  const auto read_move_count = [] { return 0; };
+  EXPECT_TRUE(
+      IsShared({kReused}, {kReused}, /*value=*/2, read_move_count, /*can_hold_pages=*/true));
+  EXPECT_FALSE(IsShared({kReused + 1, kReused, kReused + 2}, {kReused, kReused + 3, kReused},
+                        /*value=*/2, read_move_count, /*can_hold_pages=*/true));
 }
 
 TEST(SharedFramesTest, FindsAPageThatIsMigratedDuringTheReads) {

@@ -18,6 +18,8 @@ class PageMapEntry {
   bool IsSwapped() const { return (bits_ & kSwappedBit) != 0; }
   // A page of a file or of shared memory.
   bool IsFilePage() const { return (bits_ & kFileBit) != 0; }
+  // No other process maps the page.
+  bool IsExclusive() const { return (bits_ & kExclusiveBit) != 0; }
   // Returns the page frame number, or the swap offset and type. It is 0 without CAP_SYS_ADMIN.
   uint64_t GetFrame() const { return bits_ & kFrameMask; }
   bool HasSameLocation(PageMapEntry other) const {
@@ -28,6 +30,7 @@ class PageMapEntry {
   static constexpr uint64_t kPresentBit = uint64_t{1} << 63;
   static constexpr uint64_t kSwappedBit = uint64_t{1} << 62;
   static constexpr uint64_t kFileBit = uint64_t{1} << 61;
+  static constexpr uint64_t kExclusiveBit = uint64_t{1} << 56;
   static constexpr uint64_t kFrameMask = (uint64_t{1} << 55) - 1;
 
   uint64_t bits_;

@@ -2,12 +2,15 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <array>
+#include <atomic>
 #include <memory>
 
 #include "base/peer_identity.h"
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "checkpoint/byte_source.h"
+#include "checkpoint/memory/page_holds.h"
 #include "checkpoint/memory/snapshot_exit_hold.h"
 #include "proto/descriptor.pb.h"
 #include "system/procfs.h"
@@ -48,6 +51,11 @@ class SnapshotProcess : public ByteSource {
   // the process if that fails. Never blocks.
   void MakeIdle(std::span<const AddressRange> released_ranges);
 
+  // HoldPages fails before this call, and after its first timeout.
+  absl::Status EnablePageHolds(TimePoint deadline);
+  // See RequestPageHolds. Takes at most PageHold::kMaxCount holds.
+  absl::StatusOr<std::vector<UniqueFd>> HoldPages(std::span<const PageHold> holds);
+
   pid_t GetPid() const { return pid_; }
   bool HasExited() const;
   // Returns an O_PATH descriptor that the process claims to have opened for `path`.
@@ -72,6 +80,10 @@ class SnapshotProcess : public ByteSource {
   UniqueFd pidfd_;
   UniqueFd memory_;
   Duration populate_timeout_{};
+  std::atomic<bool> can_hold_pages_ = false;
+  // Each HoldPages takes one, which leaves room in the socket for other commands.
+  std::array<absl::Mutex, 5> hold_mutexes_;
+  std::atomic<size_t> hold_call_count_ = 0;
   std::unique_ptr<SnapshotExitHold> exit_hold_;
 };
 
