@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Unpacks the distribution's current kernel into DIRECTORY, unless it is there already. Installs
-# nothing, so the machine's boot configuration stays as it is.
+# Unpacks the current kernel of a Debian metapackage into DIRECTORY, unless it is there already.
+# Installs nothing, so the machine's boot configuration stays as it is.
 #
-# Usage: scripts/emulator/fetch-kernel.sh DIRECTORY
+# Usage: scripts/emulator/fetch-kernel.sh DIRECTORY [METAPACKAGE]
 set -euo pipefail
 
 kernel_directory=$(realpath --canonicalize-missing "$1")
@@ -21,7 +21,7 @@ mkdir -p lists/partial
 apt_options=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD"
   -o "APT::Sandbox::User=$(id --user --name)")
 apt-get "${apt_options[@]}" -qq --error-on=any update
-kernel_package=$(apt-cache "${apt_options[@]}" depends linux-image-amd64 |
+kernel_package=$(apt-cache "${apt_options[@]}" depends "${2-linux-image-amd64}" |
   awk '$1 == "Depends:" { print $2 }')
 echo "Unpacking $kernel_package into $kernel_directory" >&2
 apt-get "${apt_options[@]}" -qq download "$kernel_package" busybox-static

@@ -32,18 +32,21 @@ wait_for_job_count() {
   while (($(jobs -pr | wc --lines) > $1)); do wait -n || true; done
 }
 
-# Waits for a free emulator, and runs a command there in the background. $1 is the mode of huge
+# Waits for a free emulator, and runs a script that uses it in the background. $1 is the mode of huge
 # pages, and $2 names the log, whose suffix becomes .passed or .failed.
-start_job() {
+start_script() {
   local log_path=$LOG_DIRECTORY/$1-$2
   wait_for_job_count $((emulator_count - 1))
   (
     SECONDS=0 outcome=passed
-    scripts/emulator/run.sh --huge-pages "$1" "${@:3}" &>"$log_path" || outcome=failed
+    "${@:3}" &>"$log_path" || outcome=failed
     mv "$log_path" "$log_path.$outcome"
     echo "$2 with huge pages at $1: $outcome in $SECONDS s"
   ) &
 }
+
+# The same for a command in the emulator.
+start_job() { start_script "$1" "$2" scripts/emulator/run.sh --huge-pages "$1" "${@:3}"; }
 
 # Prints the IDs of the tests that match the marker expression $1.
 list_tests() {
@@ -65,6 +68,7 @@ start_long_tests() {
       start_job "$mode" "${test_id##*::}" "${PYTEST[@]}" --verbose "$test_id"
     done <<<"$test_ids"
   done
+  start_script always kernel-upgrade scripts/emulator/run-kernel-upgrade.sh
 }
 
 start_short_tests() {

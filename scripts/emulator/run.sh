@@ -7,6 +7,7 @@
 #   --cores COUNT            Default: 1. With one core, each instruction takes 1 ns of the emulated
 #                            clock, so timeouts hold however slow the emulator is. More cores run
 #                            in parallel, and their clock at about an eighth of the real one
+#   --kernel VERSION         6.1 (the default) or 6.12
 #   --memory-mib SIZE        Default: 3072. The swap space has the same size
 #   --huge-pages MODE        always (the default, as in Debian), madvise or never
 #   --service-manager NAME   none (the default), or systemd, which has only the units in
@@ -22,6 +23,7 @@ set -euo pipefail
 script_directory=$(realpath "$(dirname "$0")")
 checkout_directory=$(realpath "$script_directory/../..")
 kernel_directory=$checkout_directory/.cache/debian-kernel
+kernel_package=linux-image-amd64
 
 core_count=1
 memory_mib=3072
@@ -37,6 +39,8 @@ fail_usage() {
 while [[ ${1-} == --* ]]; do
   case $1=${2-} in
     --cores=[1-9]*) core_count=$2 ;;
+    --kernel=6.1) ;;
+    --kernel=6.12) kernel_directory+=-$2 kernel_package=linux-image-$2-amd64 ;;
     --memory-mib=[1-9]*) memory_mib=$2 ;;
     --huge-pages=always | --huge-pages=madvise | --huge-pages=never) huge_page_mode=$2 ;;
     --service-manager=none | --service-manager=systemd) service_manager=$2 ;;
@@ -64,11 +68,14 @@ create_initramfs() (
   /sbin/modprobe --config /dev/null --dirname "$kernel_directory" --set-version "$kernel_release" \
     --show-depends --all virtio_pci virtio_blk virtio_console 9pnet_virtio 9p crc32c_generic ext4 |
     awk '$1 == "insmod" && !seen[$0]++ { print 100 + NR, $0 }' |
-    while read -r index _ module_path; do cp "$module_path" "modules/$index.ko"; done
+    while read -r index _ module_path; do
+      cp "$module_path" "modules/$index.ko${module_path##*.ko}"
+      [[ $module_path != *.xz ]] || bin/busybox unxz "modules/$index.ko.xz"
+    done
   find . | bin/busybox cpio -o -H newc 2>/dev/null
 )
 
-"$script_directory/fetch-kernel.sh" "$kernel_directory"
+"$script_directory/fetch-kernel.sh" "$kernel_directory" "$kernel_package"
 kernel_release=$(basename "$kernel_directory"/lib/modules/*)
 
 work_directory=$(mktemp --directory --tmpdir flockfork-emulator-XXXXXX)

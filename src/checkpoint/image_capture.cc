@@ -13,6 +13,7 @@
 #include "checkpoint/threads/futex_pages.h"
 #include "checkpoint/threads/signal_frames.h"
 #include "checkpoint/threads/thread_description.h"
+#include "checkpoint/threads/vdso_capture.h"
 #include "process/limits.h"
 #include "process/platform.h"
 
@@ -158,6 +159,10 @@ absl::Status ImageCapture::DescribeSnapshot(const std::shared_ptr<SnapshotProces
     // Outside a container, the snapshot survives an ordinary exit of the parent without the hold.
     if (needs_hold && !status.ok()) return status;
   }
+  // A seccomp filter of the guest could kill the snapshot for its vmsplice(2).
+  if (descriptor_.confinement().seccomp_filters().empty()) {
+    FF_RETURN_IF_ERROR(snapshot->EnablePageHolds(deadline));
+  }
   // A page that is partly scratch differs from the snapshot's.
   const RangeSet altered_ranges =
       zero_ranges.Unite(AlignHints(scratch_ranges_.GetRanges(), Rounding::kOutward));
@@ -187,6 +192,7 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   RemoveUnwritableFutexPages(mappings, descriptor_);
   MoveThreadsToPortableInstructions(descriptor_);
   FF_RETURN_IF_ERROR(MoveSignalFramesToPortableInstructions(mappings, descriptor_, *snapshot));
+  RemoveUnusableVdsoDescription(snapshot->GetPid(), descriptor_);
 
   FF_ASSIGN_OR_RETURN(const RangeSet written_ranges,
                       FindWrittenFileRanges(mappings, *snapshot, inherited_));

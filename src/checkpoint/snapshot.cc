@@ -12,6 +12,7 @@
 #include "checkpoint/process_capture.h"
 #include "checkpoint/threads/guest_threads.h"
 #include "checkpoint/threads/tracer_threads.h"
+#include "checkpoint/threads/vdso_capture.h"
 #include "process/kernel_time.h"
 
 namespace flockfork {
@@ -116,6 +117,7 @@ absl::Status CaptureAttempt::StopAndCapture(GuestThreads& threads) {
   PostStep(&ImageCapture::ReadRobustLists, threads.ListRobustListAddresses());
   PostStep(&ImageCapture::CaptureUnfrozenState);
   FF_RETURN_IF_ERROR(WaitForSteps());
+  *capture_->GetDescriptor().mutable_vdso() = DescribeVdso();
   // A timer whose remaining time was read later than the clocks would expire early.
   const int64_t elapsed_ns = std::chrono::nanoseconds(Clock::now() - clock_read_time).count();
   proto::Descriptor& descriptor = capture_->GetDescriptor();

@@ -97,17 +97,21 @@ std::string ReadCpuFlags() {
 
 // The guest holds pointers into the vDSO, whose code finds its data pages at fixed distances.
 std::string ComputeVdsoDigest() {
-  const absl::StatusOr<std::vector<ProcMapping>> mappings = ReadMappings(getpid(), "maps");
-  FF_CHECK(mappings.ok());
   std::string contents = RemoveVdsoCode(GetVdsoImage());
-  for (const ProcMapping& mapping : *mappings) {
-    if (!mapping.IsKernelMapping()) continue;
+  for (const ProcMapping& mapping : GetKernelMappings()) {
     absl::StrAppend(&contents, mapping.name, mapping.range.size_bytes);
   }
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(reinterpret_cast<const uint8_t*>(contents.data()), contents.size(),
          reinterpret_cast<uint8_t*>(digest.data()));
   return digest;
+}
+
+// Returns the major and minor number.
+std::pair<uint64_t, uint64_t> ParseKernelVersion(const proto::Platform& platform) {
+  char* end = nullptr;
+  const uint64_t major = std::strtoul(platform.kernel_release().c_str(), &end, 10);
+  return {major, *end == '.' ? std::strtoul(end + 1, nullptr, 10) : 0};
 }
 
 proto::Platform ProbePlatform() {
@@ -165,10 +169,12 @@ absl::Status CheckPlatformCompatible(const proto::Platform& image, const proto::
         absl::StrFormat("its XSAVE layout is [%s] and the parent's is [%s]; %s",
                         host.xsave_layout(), image.xsave_layout(), kAdvice));
   }
-  if (image.vdso_digest() != host.vdso_digest()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "its vDSO (kernel %s) differs from the parent's (kernel %s); boot the same kernel build",
-        host.kernel_release(), image.kernel_release()));
+  // The guest can have detected system calls that an older kernel lacks.
+  if (ParseKernelVersion(host) < ParseKernelVersion(image)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("its kernel %s is older than the parent's %s; upgrade it, or start the "
+                        "parent on a host with the pool's oldest kernel",
+                        host.kernel_release(), image.kernel_release()));
   }
   return absl::OkStatus();
 }

@@ -25,7 +25,7 @@ proto::Platform MakeOlderHost() {
 }
 
 TEST(PlatformTest, NamesWhatAHostLacks) {
-  const proto::Platform image = GetGuestPlatform(getpid()).value();
+  proto::Platform image = GetGuestPlatform(getpid()).value();
   EXPECT_EQ(GetIncompatibility(image, DetectPlatform()), "");
   EXPECT_THAT(GetIncompatibility(image, MakeOlderHost()), testing::ContainsRegex("lacks.*sse4_2"));
 
@@ -34,8 +34,13 @@ TEST(PlatformTest, NamesWhatAHostLacks) {
   EXPECT_THAT(GetIncompatibility(image, host), HasSubstr("XSAVE layout"));
   host = DetectPlatform();
   host.set_vdso_digest("other");
-  host.set_kernel_release("6.1.0");
-  EXPECT_THAT(GetIncompatibility(image, host), HasSubstr("vDSO (kernel 6.1.0) differs"));
+  image.set_kernel_release("6.12.9+deb12-amd64");
+  for (const char* release : {"6.12.1", "6.13-rc1", "7.0.0"}) {
+    host.set_kernel_release(release);
+    EXPECT_EQ(GetIncompatibility(image, host), "");
+  }
+  host.set_kernel_release("6.2.0");
+  EXPECT_THAT(GetIncompatibility(image, host), HasSubstr("kernel 6.2.0 is older"));
 }
 
 TEST(PlatformTest, GuestWithCommonFeaturesFitsEveryHost) {

@@ -2,6 +2,7 @@
 
 #include <elf.h>
 #include <sys/auxv.h>
+#include <sys/user.h>
 
 #include "base/page.h"
 
@@ -19,6 +20,15 @@ Header ReadHeader(std::string_view bytes, size_t offset) {
   Header header{};
   bytes.copy(reinterpret_cast<char*>(&header), sizeof header, offset);
   return header;
+}
+
+std::vector<Elf64_Shdr> ReadSections(std::string_view image) {
+  std::vector<Elf64_Shdr> sections;
+  const auto header = ReadHeader<Elf64_Ehdr>(image, 0);
+  for (size_t index = 0; index < header.e_shnum; ++index) {
+    sections.push_back(ReadHeader<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr)));
+  }
+  return sections;
 }
 
 bool HasBuildId(std::string_view notes) {
@@ -51,12 +61,55 @@ std::string_view GetVdsoImage() {
           header->e_shoff + header->e_shnum * sizeof(Elf64_Shdr)};
 }
 
+std::map<std::string, uint32_t> ListVdsoFunctions() {
+  std::map<std::string, uint32_t> offsets;
+  const std::string_view image = GetVdsoImage();
+  const std::vector<Elf64_Shdr> sections = ReadSections(image);
+  for (const Elf64_Shdr& section : sections) {
+    if (section.sh_type != SHT_DYNSYM) continue;
+    for (size_t offset = 0; offset < section.sh_size; offset += sizeof(Elf64_Sym)) {
+      const auto symbol = ReadHeader<Elf64_Sym>(image, section.sh_offset + offset);
+      const std::string name = &image[sections[section.sh_link].sh_offset + symbol.st_name];
+      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && name.starts_with("__vdso_"))
+        offsets[name] = symbol.st_value;
+    }
+  }
+  return offsets;
+}
+
+const std::vector<ProcMapping>& GetKernelMappings() {
+  static const auto* const kMappings = [] {
+    auto* mappings = new std::vector(ReadMappings(getpid(), "maps").value());
+    std::erase_if(*mappings, [](const ProcMapping& mapping) { return !mapping.IsKernelMapping(); });
+    return mappings;
+  }();
+  return *kMappings;
+}
+
+uint64_t FindVdsoAddress(const proto::Descriptor& descriptor) {
+  for (const proto::KernelMapping& mapping : descriptor.kernel_mappings()) {
+    if (mapping.name() == "[vdso]") return mapping.address();
+  }
+  return 0;
+}
+
+std::vector<uint64_t> ListInterruptedVdsoOffsets(const proto::Descriptor& descriptor) {
+  std::vector<uint64_t> offsets;
+  const auto add_address = [&, vdso_address = FindVdsoAddress(descriptor)](uint64_t address) {
+    if (address - vdso_address < descriptor.vdso().image().size())
+      offsets.push_back(address - vdso_address);
+  };
+  for (const proto::Thread& thread : descriptor.threads()) {
+    add_address(ReadHeader<user_regs_struct>(thread.registers(), 0).rip);
+  }
+  for (const auto& saved_rip : descriptor.vdso().signal_returns()) add_address(saved_rip.value());
+  return offsets;
+}
+
 std::string RemoveVdsoCode(std::string_view image) {
   std::string bytes(image);
   bool has_build_id = false;
-  const auto header = ReadHeader<Elf64_Ehdr>(image, 0);
-  for (size_t index = 0; index < header.e_shnum; ++index) {
-    const auto section = ReadHeader<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
+  for (const Elf64_Shdr& section : ReadSections(image)) {
     if (section.sh_type == SHT_NOTE) {
       has_build_id |= HasBuildId(image.substr(section.sh_offset, section.sh_size));
     } else if ((section.sh_flags & SHF_EXECINSTR) != 0) {

@@ -19,6 +19,7 @@
 #include "restore/credential_restore.h"
 #include "restore/descriptor_validation.h"
 #include "restore/file_restore.h"
+#include "restore/foreign_vdso.h"
 #include "restore/memory_restore.h"
 #include "restore/process_id.h"
 #include "restore/process_restore.h"
@@ -108,6 +109,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
   proto::Descriptor descriptor = request.descriptor;
   FF_RETURN_IF_ERROR(AssignProcessId(descriptor));
+  FF_ASSIGN_OR_RETURN(const auto foreign_vdso, ForeignVdso::AdaptDescriptor(descriptor));
   FF_ASSIGN_OR_RETURN(Restorer restorer,
                       StartRestorer(descriptor, request.cgroup_fd, request.deadline));
   EnableKernelFeatures(descriptor, restorer.GetProgram());
@@ -121,6 +123,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   const absl::Cleanup close_ring = [this] { reference_ring.Reset(); };
   FF_RETURN_IF_ERROR(
       request.attach_pager(std::move(userfaultfds), pid, clone_namespace->GetInitPidfd()));
+  FF_RETURN_IF_ERROR(foreign_vdso.WriteMemory(restorer));
   if (FuseServer* const server = request.view->server) {
     FF_RETURN_IF_ERROR(HoldFuseConnection(*server, kFileViewSlot));
   }

@@ -101,6 +101,16 @@ absl::StatusOr<RangeSet> ValidateLayout(const proto::ImageLayout& layout) {
   return file_pages;
 }
 
+absl::Status ValidateVdso(const proto::Vdso& vdso) {
+  FF_REQUIRE(vdso.image().size() <= 64 * kPageSize && vdso.data_pages_size() <= 64);
+  for (const std::string& page : vdso.data_pages()) FF_REQUIRE(page.size() <= kPageSize);
+  FF_REQUIRE(vdso.functions_size() <= 64);
+  for (const proto::Vdso::Function& function : vdso.functions()) {
+    FF_REQUIRE(function.offset() + sizeof(uint64_t) <= vdso.image().size());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateMappings(const proto::Descriptor& descriptor) {
   FF_REQUIRE(descriptor.mappings_size() <= 2 * kMaxMappingCount);
   FF_REQUIRE(descriptor.kernel_mappings_size() <= 8);
@@ -280,6 +290,7 @@ absl::Status ValidateDescriptor(const proto::Descriptor& descriptor) {
   FF_REQUIRE(descriptor.ByteSizeLong() <= kMaxDescriptorBytes);
   FF_ASSIGN_OR_RETURN(const RangeSet file_pages, ValidateLayout(descriptor.layout()));
   FF_RETURN_IF_ERROR(ValidateMappings(descriptor));
+  FF_RETURN_IF_ERROR(ValidateVdso(descriptor.vdso()));
   FF_RETURN_IF_ERROR(ValidateThreads(descriptor));
   FF_RETURN_IF_ERROR(ValidateFiles(descriptor, file_pages));
   FF_RETURN_IF_ERROR(ValidateConfinement(descriptor));

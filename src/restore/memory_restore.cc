@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "memory/paged_shared_memory.h"
 #include "memory/userfaultfd_requests.h"
@@ -30,8 +31,6 @@ void AddMoveCall(AddressRange range, uint64_t new_address, SyscallProgram& progr
 // parent's time stamp read. Only "lfence; rdtsc" then has a valid result, so the clone gets that
 // variant in a private copy of the page. A kernel that forbids the write keeps its own variant.
 void ReplaceRdtscpInVdso(const Restorer& restorer) {
-  constexpr std::string_view kRdtscpVariant = "\x0f\x01\xf9\x66\x90";
-  constexpr std::string_view kLfenceVariant = "\x0f\xae\xe8\x0f\x31";
   const auto& mappings = restorer.GetInitialMappings();
   const auto vdso = std::ranges::find(mappings, "[vdso]", &ProcMapping::name);
   const std::string_view image = GetVdsoImage();
@@ -39,8 +38,8 @@ void ReplaceRdtscpInVdso(const Restorer& restorer) {
   for (size_t offset = 0; (offset = image.find(kRdtscpVariant, offset)) != std::string_view::npos;
        ++offset) {
     void* word = nullptr;
-    image.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
-    kLfenceVariant.copy(reinterpret_cast<char*>(&word), kLfenceVariant.size());
+    std::memcpy(&word, &image[offset], sizeof word);
+    std::ranges::copy(std::string_view(kLfenceVariant), reinterpret_cast<char*>(&word));
     const Tracee& leader = restorer.GetThreads().front();
     leader.CallPtrace(PTRACE_POKETEXT, vdso->range.address + offset, word).IgnoreError();
   }

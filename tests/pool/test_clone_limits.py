@@ -150,11 +150,12 @@ def test_map_names_the_memory_limit_of_a_task(pool, tmp_path):
     assert job.returncode == 1 and "out of memory: the clone exceeded the 64 MiB" in job.stderr
 
 
-def test_daemon_has_limits_again_after_a_crash(systemd_pool):
+def test_daemon_has_limits_and_images_again_after_a_crash(systemd_pool):
     cgroup = find_cgroup(start_memory_holder(systemd_pool, FIRST_UID, 8))
     os.kill(systemd_pool.get_worker_pid(), signal.SIGKILL)
     wait_until(lambda: systemd_pool.read_daemon_log("worker").count(" is ready at ") == 2)
     assert not cgroup.exists()
+    wait_until(lambda: "an earlier daemon's image" in systemd_pool.read_daemon_log("worker"))
     clone = systemd_pool.run_consumer(FIRST_UID, "allocate", 8, 32)
     assert "exceeded the 32 MiB" in clone["failure_reason"]
 

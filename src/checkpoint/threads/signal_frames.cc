@@ -38,7 +38,7 @@ AddressRange FindStackRange(std::span<const GuestMapping> mappings, const proto:
 
 // Appends the stack pointers that the frames in `stack` have saved, unless they lie in `stack`.
 absl::Status MoveFrames(AddressRange stack, uint64_t vdso_address, SnapshotProcess& snapshot,
-                        std::vector<uint64_t>& stack_pointers) {
+                        std::vector<uint64_t>& stack_pointers, proto::Vdso& vdso) {
   std::vector<uint64_t> words((kChunkBytes + kSegmentsOffset) / sizeof(uint64_t));
   const std::span<std::byte> buffer = std::as_writable_bytes(std::span(words));
   for (uint64_t address = stack.address; address < stack.GetEnd();) {
@@ -51,9 +51,12 @@ absl::Status MoveFrames(AddressRange stack, uint64_t vdso_address, SnapshotProce
       }
       const uint64_t offset = words[index + REG_RIP] - vdso_address;
       const uint64_t portable_offset = FindPortableVdsoOffset(GetVdsoImage(), offset);
+      if (offset >= GetVdsoImage().size()) continue;
+      proto::Vdso::SignalReturn& saved_rip = *vdso.add_signal_returns();
+      saved_rip.set_address(address + (index + REG_RIP) * sizeof(uint64_t));
+      saved_rip.set_value(vdso_address + portable_offset);
       if (portable_offset == offset) continue;
-      FF_RETURN_IF_ERROR(snapshot.WriteWord(address + (index + REG_RIP) * sizeof(uint64_t),
-                                            vdso_address + portable_offset));
+      FF_RETURN_IF_ERROR(snapshot.WriteWord(saved_rip.address(), saved_rip.value()));
     }
     // In a clone, a read ends at an unfetched page, whose frames the first fork has moved.
     address = read_bytes >= kChunkBytes ? address + kChunkBytes
@@ -65,7 +68,7 @@ absl::Status MoveFrames(AddressRange stack, uint64_t vdso_address, SnapshotProce
 }  // namespace
 
 absl::Status MoveSignalFramesToPortableInstructions(std::span<const GuestMapping> mappings,
-                                                    const proto::Descriptor& descriptor,
+                                                    proto::Descriptor& descriptor,
                                                     SnapshotProcess& snapshot) {
   const auto vdso = std::ranges::find(mappings, "[vdso]", &GuestMapping::name);
   if (vdso == mappings.end()) return absl::OkStatus();
@@ -76,7 +79,8 @@ absl::Status MoveSignalFramesToPortableInstructions(std::span<const GuestMapping
     for (size_t index = 0; index < std::min(stack_pointers.size(), kMaxStackCount); ++index) {
       const AddressRange stack = FindStackRange(mappings, thread, registers.fs_base,
                                                 RoundDown(stack_pointers[index], sizeof(uint64_t)));
-      FF_RETURN_IF_ERROR(MoveFrames(stack, vdso->range.address, snapshot, stack_pointers));
+      FF_RETURN_IF_ERROR(MoveFrames(stack, vdso->range.address, snapshot, stack_pointers,
+                                    *descriptor.mutable_vdso()));
     }
   }
   return absl::OkStatus();

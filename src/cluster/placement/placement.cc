@@ -38,7 +38,9 @@ absl::Status CheckHostIsUsable(const proto::HostRecord& record, const PlacementR
                                const absl::Status& platform_verdict) {
   if (record.is_draining()) return absl::UnavailableError("draining");
   // Such a release computes another vdso_digest for the same kernel.
-  if (!platform_verdict.ok() && !record.has_max_clone_count()) {
+  if (proto::Platform platform; !record.has_max_clone_count() &&
+                                platform.ParseFromString(record.platform()) &&
+                                platform.vdso_digest() != request.platform.vdso_digest()) {
     return absl::FailedPreconditionError(
         "its flockforkd is older than 0.4; install the same release on all hosts, and restart it");
   }

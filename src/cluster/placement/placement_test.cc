@@ -105,13 +105,13 @@ TEST_F(PlacementTest, AffinityKeysSpreadOverAllHosts) {
   EXPECT_THAT(first_choice_counts, testing::Each(testing::Pair(testing::_, testing::Lt(40))));
 }
 
-TEST_F(PlacementTest, HostOfEarlierReleaseIsNotReportedAsAnotherKernel) {
+TEST_F(PlacementTest, HostOfEarlierReleaseIsRefusedUnlikeOneWithAnotherKernelBuild) {
   hosts_.resize(2);
   hosts_[1].set_max_clone_count(4);
   request_.platform.set_vdso_digest("other");
   const Placement placement = RankHosts(hosts_, usage_, request_);
   EXPECT_THAT(placement.refusals.at("host0"), testing::HasSubstr("install the same release"));
-  EXPECT_THAT(placement.refusals.at("host1"), testing::HasSubstr("boot the same kernel build"));
+  EXPECT_FALSE(placement.refusals.contains("host1"));
 }
 
 TEST_F(PlacementTest, SkipsExcludedDrainingAndIncompatibleHostsAndSaysWhy) {
