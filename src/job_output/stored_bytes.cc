@@ -10,6 +10,8 @@ namespace flockfork {
 namespace {
 
 constexpr int kCompressionLevel = 1;
+// Holds a task's output. Each growth of a string would copy it into new pages.
+constexpr size_t kReservedBytes = 16 << 20;
 
 using Chunk = proto::StoredBytes::Chunk;
 
@@ -60,6 +62,7 @@ proto::StoredBytes StoredBytesEncoder::FinishBytes() {
 void StoredBytesEncoder::EncodeChunk() {
   std::string& data = *result_.mutable_inline_data();
   const size_t offset = data.size();
+  if (offset == 0 && chunk_.size() == kChunkBytes) data.reserve(kReservedBytes);
   if (should_compress_) {
     if (context_ == nullptr) context_.reset(ZSTD_createCCtx());
     FF_CHECK(context_ != nullptr);

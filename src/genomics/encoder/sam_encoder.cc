@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "genomics/alignments/task_header.h"
 #include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
@@ -32,6 +33,11 @@ absl::Status WriteToBgzf(BGZF* output, std::string_view text) {
 }
 
 absl::Status SamEncoder::AppendParentText(std::string_view text) {
+  if (!request_.is_first_task() && request_.format() == EncodingRequest::BAM) {
+    // These lines need no change, and this task does not write them.
+    const std::string_view lines = text.substr(0, std::min(text.find("@RG\t"), text.find('\r')));
+    skipped_header_ = TakePrefix(text, FindHeader(lines.substr(0, lines.rfind('\n') + 1)).size());
+  }
   FF_RETURN_IF_ERROR(AppendText(text));
   is_in_parent_text_ = false;
   parent_line_bytes_ = line_.size();
@@ -131,16 +137,23 @@ absl::Status SamEncoder::FinishHeader() {
   if (request_.format() != EncodingRequest::BAM) {
     return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
   }
-  if (!request_.is_first_task() && header_text_.size() > kMaxParsedHeaderBytes) {
-    references_ = ListReferences(header_text_);
-    if (!references_.empty()) return ParseHeader("@SQ\tSN:0\tLN:1\n@SQ\tSN:1\tLN:1\n");
+  if (!request_.is_first_task() &&
+      skipped_header_.size() + header_text_.size() > kMaxParsedHeaderBytes &&
+      AddReferences(skipped_header_, references_) && AddReferences(header_text_, references_) &&
+      !references_.empty()) {
+    return ParseHeader("@SQ\tSN:0\tLN:1\n@SQ\tSN:1\tLN:1\n");
   }
-  FF_RETURN_IF_ERROR(ParseHeader(header_text_));
+  FF_RETURN_IF_ERROR(ParseWholeHeader());
   if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
   if (request_.is_first_task() && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
   return absl::OkStatus();
+}
+
+absl::Status SamEncoder::ParseWholeHeader() {
+  references_.clear();
+  return ParseHeader(std::string(skipped_header_) + header_text_);
 }
 
 absl::Status SamEncoder::ParseHeader(const std::string& text) {
@@ -164,10 +177,8 @@ void SamEncoder::SetReadGroupTag(size_t tags_offset) {
 absl::Status SamEncoder::CheckReferenceName(std::string_view name) {
   if (name == "*" || name == "=") return absl::OkStatus();
   if (references_.contains(name)) return absl::OkStatus();
-  if (!references_.empty()) {  // htslib also knows the alternative names.
-    references_.clear();
-    FF_RETURN_IF_ERROR(ParseHeader(header_text_));
-  }
+  // htslib also knows the alternative names.
+  if (!references_.empty()) FF_RETURN_IF_ERROR(ParseWholeHeader());
   const std::string terminated_name(name);
   if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(

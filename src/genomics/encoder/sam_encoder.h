@@ -26,6 +26,7 @@ class SamEncoder {
       : request_(request), output_(output), run_writer_(run_writer), tag_restorer_(tagged_reads) {}
 
   // Call it first, with what the program wrote before the fork. Only the first task writes that.
+  // `text` must outlive this object.
   absl::Status AppendParentText(std::string_view text);
   // Takes the header and the records in pieces of any size.
   absl::Status AppendText(std::string_view text);
@@ -39,6 +40,7 @@ class SamEncoder {
   absl::Status AddReadGroupLines();
   absl::Status FinishHeader();
   void SetReadGroupTag(size_t tags_offset);
+  absl::Status ParseWholeHeader();
   absl::Status ParseHeader(const std::string& text);
   absl::Status CheckReferenceName(std::string_view name);
   // Returns the ID of the reference in `field` of line_, and puts `placeholder` there.
@@ -49,7 +51,8 @@ class SamEncoder {
   BGZF* const output_;
   RunWriter* const run_writer_;
   TagRestorer tag_restorer_;
-  std::string line_;  // Without its line end.
+  std::string line_;                 // Without its line end.
+  std::string_view skipped_header_;  // Of the parent's text. It precedes header_text_.
   std::string header_text_;
   ReferenceTable references_;  // Unless it is empty, header_ has only two placeholders.
   proto::EncodingSummary summary_;

@@ -1,0 +1,121 @@
+"""Outputs that stay in job files until they are written, and the loss of those files."""
+
+import base64
+import gzip
+import os
+import random
+import sys
+
+import pytest
+from local_pool import wait_until
+from map_jobs import MapJob, list_job_files
+
+# Each read becomes a line of 40 kB, which compresses badly. The job has 12 tasks and 32 MB.
+READS = [f">read{index}\n{'A' * 1000}\n" for index in range(780)]
+SCRIPT = """
+import base64, os, random, sys, time
+reads = open(sys.argv[1])
+for line in reads:
+    if line[0] == ">":
+        name = line[1:-1]
+        data = base64.b64encode(random.Random(SEED).randbytes(30_000)).decode()
+        print(name, 4, "*", 0, 0, "*", "*", 0, 0, "*", "*", "XD:Z:" + data, sep="\\t")
+"""
+
+
+def create_job(directory, seed="name"):
+    command = [sys.executable, "-c", SCRIPT.replace("SEED", seed), "{}"]
+    return MapJob(directory, command, (READS,), clone_count=2)
+
+
+def start_job(pool, job, output, *options):
+    arguments = job.format_arguments("--allow-split-dependence", *options)
+    arguments[arguments.index("--output=output")] = f"--output={output}"
+    return pool.start_command(*arguments, cwd=job.directory)
+
+
+def assert_has_each_read_once(text, is_random=False):
+    lines = text.splitlines()
+    assert [line.split()[0] for line in lines] == [f"read{index}" for index in range(len(READS))]
+    for line in lines:
+        data = base64.b64decode(line.rpartition(":")[2], validate=True)
+        is_equal = data == random.Random(line.split()[0]).randbytes(30_000)
+        assert len(data) == 30_000 and is_equal != is_random
+
+
+def hold_first_task(job):
+    """Nothing can be written before the returned file exists."""
+    gate = "        while name == 'read0' and not os.path.exists('gate'): time.sleep(0.05)\n"
+    job.command[2] = job.command[2].replace("        data =", gate + "        data =")
+    return job.directory / "gate"
+
+
+def wait_for_output_files(pool):
+    def find_files():
+        paths = [path for path in list_job_files(pool) if path.stat().st_size > 1_000_000]
+        return paths if len(paths) >= 7 else None
+
+    return wait_until(find_files, timeout_seconds=180)
+
+
+@pytest.mark.parametrize("data_path", ["direct", "submitter"])
+@pytest.mark.parametrize("output", ["out.sam", "out.sam.gz"])
+def test_output_of_several_parts_is_exact(shared_pool, tmp_path, data_path, output):
+    process = start_job(shared_pool, create_job(tmp_path), output, f"--data-path={data_path}")
+    _, stderr = process.communicate(timeout=180)
+    assert process.returncode == 0, stderr
+    content = (tmp_path / output).read_bytes()
+    assert_has_each_read_once((gzip.decompress(content) if ".gz" in output else content).decode())
+
+
+@pytest.mark.parametrize(
+    ("output", "fault", "is_random"),
+    [("output", "kill", False), ("output", "corrupt", True), ("-", "delete", True)],
+)
+def test_lost_outputs_are_computed_again(create_pool, tmp_path, output, fault, is_random):
+    pool = create_pool(3)
+    job = create_job(tmp_path, "None" if is_random else "name")
+    gate_path = hold_first_task(job)
+    process = start_job(pool, job, output)
+    paths = wait_for_output_files(pool)
+    if fault == "kill":
+        pool.inject_fault(paths[0].relative_to(pool.directory).parts[0], "kill")
+    for path in paths:
+        if fault == "delete":
+            path.unlink()
+        elif fault == "corrupt":
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), b"corrupt", 500_000)
+    gate_path.touch()
+    stdout, stderr = process.communicate(timeout=180)
+    assert process.returncode == 0, stderr
+    assert_has_each_read_once(stdout or job.output_path.read_text(), is_random)
+    assert any(row["run_count"] > 1 for row in job.read_report()["slices"][1:])
+    assert not list(tmp_path.glob(".flockfork-*"))
+    if fault != "kill":
+        wait_until(lambda: not list_job_files(pool), timeout_seconds=180)
+
+
+def test_full_disks_of_the_hosts_fail_only_a_sorted_job(create_pool, tmp_path):
+    pool = create_pool(2, disk_mib=256, settings={"min_free_disk_mib": 16})
+    job = create_job(tmp_path)
+    job.clone_count = 1
+    gate = "print('waiting', file=sys.stderr, flush=True)\n"
+    gate += "while not os.path.exists('gate'): time.sleep(0.05)\nfor line in reads"
+    job.command[2] = job.command[2].replace("for line in reads", gate)
+    processes = [start_job(pool, job, "output"), start_job(pool, job, "out.bam", "--sort")]
+
+    def count_waiting_jobs():
+        fork_ids = [row["fork_id"] for row in pool.read_json("forks")]
+        logs = [pool.run_command("logs", fork_id, check=False).stdout for fork_id in fork_ids]
+        return sum("waiting" in log for log in logs)
+
+    wait_until(lambda: count_waiting_jobs() == 2, timeout_seconds=180)
+    pool.inject_fault("host1", "fill-disk")
+    (tmp_path / "gate").touch()
+    errors = [process.communicate(timeout=180)[1] for process in processes]
+    assert [process.returncode for process in processes] == [0, 1], errors
+    assert_has_each_read_once(job.output_path.read_text())
+    assert "data_directory of a clone's host: no space" in errors[1]
+    assert "min_free_disk_mib is 16" in errors[1]
+    assert not list(tmp_path.glob("out.bam*")) and not list(tmp_path.glob(".flockfork-*"))
