@@ -35,6 +35,16 @@ absl::Status JobStorage::CheckInputs() {
   return absl::OkStatus();
 }
 
+absl::Status JobStorage::CheckInputPaths() {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [name, input] : inputs_) {
+    if (input.fd.IsValid() && data_path_ == DataPath::kDirect) {
+      FF_RETURN_IF_ERROR(ReadSharedFile(input.file_version, /*offset=*/0, {}));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name) {
   const absl::MutexLock lock(&mutex_);
   if (!inputs_.contains(name)) {

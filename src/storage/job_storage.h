@@ -43,6 +43,8 @@ class JobStorage {
 
   // Fails if a file of ResolveInput has changed. Call it after the last read, before the commit.
   absl::Status CheckInputs();
+  // Fails if hosts need the path of such a file, and it no longer leads to that version.
+  absl::Status CheckInputPaths();
 
   // Otherwise this process writes all parts itself.
   bool AllowsHostWrites(const proto::Destination& destination) const {

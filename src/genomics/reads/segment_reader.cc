@@ -9,6 +9,20 @@
 namespace flockfork {
 namespace {
 
+// The tasks after the first do not wait as long for a host that is lost.
+absl::Status ReadSpool(std::span<const proto::JobFileExtent> extents, std::span<char> bytes,
+                       const StorageAccess& access, bool is_replaceable) {
+  constexpr Duration kRetryTimeout = 500ms;
+  static std::atomic<size_t> failed_host_hash = 0;
+  size_t host_hash = std::hash<std::string>()(extents.front().file().host());
+  JobFileReadOptions options{.stop_token = access.stop_token};
+  if (is_replaceable && host_hash == failed_host_hash) options.timeout = kRetryTimeout;
+  absl::Status status = access.job_files->ReadExtents(extents, bytes, options);
+  if (status.ok()) failed_host_hash.compare_exchange_strong(host_hash, 0);
+  if (absl::IsDataLoss(status)) failed_host_hash = host_hash;
+  return status;
+}
+
 // Returns the chunks of a segment in order, and only with the bytes that the scan has read.
 class SegmentChunks {
  public:
@@ -37,6 +51,8 @@ class SegmentChunks {
   const absl::Status& GetStatus() const { return status_; }
 
  private:
+  bool CanDecodeAgain() const { return segment_.location().size_bytes() > 0; }
+
   absl::StatusOr<SharedBytes> ReadVerifiedChunk(int index) {
     if (index >= segment_.chunk_checksums_size()) {
       return absl::InternalError("the task names too few chunks of " + segment_.location().name());
@@ -46,7 +62,7 @@ class SegmentChunks {
     }
     if (lane_ == nullptr) {
       absl::StatusOr<SharedBytes> chunk = ReadSpooledChunk(index);
-      if (!absl::IsDataLoss(chunk.status()) || segment_.location().size_bytes() == 0) return chunk;
+      if (!absl::IsDataLoss(chunk.status()) || !CanDecodeAgain()) return chunk;
       lane_ = open_lane_(segment_.location(), segment_.bam_mates(), access_);
       lane_reader_.emplace([this] { return lane_->ReadChunk(access_.stop_token); });
     }
@@ -86,9 +102,8 @@ class SegmentChunks {
     for (const proto::JobFileExtent& extent : extents) size_bytes += extent.size_bytes();
     spooled_bytes_.resize(size_bytes);
     unread_spool_ = spooled_bytes_;
-    return AddContext(
-        access_.job_files->ReadExtents(extents, spooled_bytes_, {.stop_token = access_.stop_token}),
-        "cannot read the job's copy of " + segment_.location().name());
+    return AddContext(ReadSpool(extents, spooled_bytes_, access_, CanDecodeAgain()),
+                      "cannot read the job's copy of " + segment_.location().name());
   }
 
   const proto::ReadSegment& segment_;

@@ -263,6 +263,8 @@ absl::Status JobQueue::ReceiveTasks() {
     if (result < 0) task.failure = absl::AbortedError(ff_get_last_error());
     if (result > 0) task.output.assign(buffer.get(), output.size);
     if (result > 0) storage_->GetLease().AddHost(task.run.host_name);
+    // To each worker, a changed input looks like a fault of its own mount, so all of them exit.
+    if (result < 0 && !MakeQueueResult(result).is_lost) FailJob(storage_->CheckInputPaths());
     decltype(pending_tasks_)::node_type entry;
     driver_.HandleEvent([&](JobController& controller) {
       QueueController& queue = controller.GetQueue();
