@@ -101,7 +101,7 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
       return absl::OkStatus();
     }
     std::string load =
-        absl::StrFormat("waiting for %d clones, %d served forks and %d result replicas\n",
+        absl::StrFormat("waiting for %d clones, %d served forks and %d replicas\n",
                         host->clone_count(), host->served_fork_count(), host->replica_count());
     if (!host->unread_fork_ids().empty()) {
       absl::StrAppendFormat(&load,

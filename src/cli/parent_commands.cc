@@ -14,6 +14,11 @@ struct ServeArguments {
   bool replaces_parent = false;
 };
 
+struct RemoveArguments {
+  std::string name;
+  std::optional<uid_t> owner_uid;
+};
+
 absl::Status RunServeCommand(const ServeArguments& arguments) {
   const MapProgram& program = arguments.program;
   FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(program.launch_options.host_name));
@@ -24,9 +29,9 @@ absl::Status RunServeCommand(const ServeArguments& arguments) {
       std::bind_front(ExecuteWithShim, program.launch_options));
 }
 
-absl::Status RemoveParent(const std::string& name) {
+absl::Status RemoveParent(const RemoveArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
-  return client.RemoveParent(name);
+  return client.RemoveParent(arguments.name, arguments.owner_uid);
 }
 
 absl::Status ListParents(bool is_json) {
@@ -70,8 +75,10 @@ void AddParentCommands(CLI::App& app) {
 
   CLI::App& remove = *app.add_subcommand(
       "remove-parent", "Free a detached parent's name, and its image after its last job");
-  remove.add_option("NAME", arguments->name)->required();
-  SetHandler(remove, [arguments] { return RemoveParent(arguments->name); });
+  const auto removal = std::make_shared<RemoveArguments>();
+  remove.add_option("NAME", removal->name)->required();
+  remove.add_option("--uid", removal->owner_uid, "For root: the owner of the parent");
+  SetHandler(remove, [removal] { return RemoveParent(*removal); });
 }
 
 }  // namespace flockfork

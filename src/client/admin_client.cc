@@ -186,10 +186,12 @@ absl::StatusOr<std::string> AdminClient::CallParent(const std::string& name,
   return std::move(*response.mutable_data());
 }
 
-absl::Status AdminClient::RemoveParent(const std::string& name) const {
+absl::Status AdminClient::RemoveParent(const std::string& name,
+                                       std::optional<uid_t> owner_uid) const {
   proto::ImageCall call;
   call.set_name(name);
-  call.mutable_remove_name();
+  proto::ImageCall::RemoveName& removal = *call.mutable_remove_name();
+  if (owner_uid.has_value()) removal.set_owner_uid(*owner_uid);
   Request request = MakeRequest(Request::CALL_IMAGES);
   request.set_payload(call.SerializeAsString());
   return CallDaemon(request);

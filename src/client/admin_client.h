@@ -6,6 +6,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -67,7 +68,7 @@ class AdminClient {
   // Returns the answer of the caller's resident parent `name` to `payload`, without a time limit.
   // Each daemon that is tried can deliver the call once.
   absl::StatusOr<std::string> CallParent(const std::string& name, const std::string& payload) const;
-  absl::Status RemoveParent(const std::string& name) const;
+  absl::Status RemoveParent(const std::string& name, std::optional<uid_t> owner_uid) const;
 
   absl::Status WriteProgress(const std::string& fork_id, const proto::ReadProgress& progress) const;
   // Returns NotFound if none has been written.

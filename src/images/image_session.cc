@@ -207,7 +207,18 @@ absl::Status ServeImageCall(ImageService& images, const ImageCaller& caller,
                             const std::string& payload) {
   proto::ImageCall call;
   if (!call.ParseFromString(payload)) return absl::InvalidArgumentError("malformed ImageCall");
-  return ImageSession(images, caller, call).ServeCall();
+  ImageCaller owner = caller;
+  if (call.remove_name().has_owner_uid()) owner.uid = call.remove_name().owner_uid();
+  if (owner.uid != caller.uid && caller.uid != 0) {
+    return absl::PermissionDeniedError(
+        "permission denied: only root can remove another user's parent");
+  }
+  if (!caller.container_id.empty() && (call.has_remove_name() || call.store().replaces_parent())) {
+    return absl::PermissionDeniedError(
+        "permission denied: a container cannot remove or replace a parent; run the command outside "
+        "it");
+  }
+  return ImageSession(images, owner, call).ServeCall();
 }
 
 absl::StatusOr<proto::ParentStatus> DescribeDetachedParent(const ImageService& images,

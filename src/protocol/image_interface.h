@@ -9,7 +9,4 @@ namespace flockfork {
 
 inline constexpr uint32_t kImageInterfaceVersion = 1;
 
-// The guest_protocol::kVersion of such images. A daemon accepts it in the calls that they make.
-inline constexpr uint32_t kOldestImageGuestProtocolVersion = 4;
-
 }  // namespace flockfork

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from local_pool import wait_until
+from local_pool import FLOCKFORK_PATH, wait_until
 from parent_client import EXPECTED_OUTPUT, PROGRAM, SCRIPT, Client, read_error, read_output
 
 STORES = "store0,store1,store2"
@@ -74,6 +74,19 @@ def test_name_belongs_to_one_parent(client):
     failed = client.start_parent(command=["false", "{}"], options=["--detach", "--replace"])
     assert "before it reached" in read_error(failed)
     client.check_job()
+    client.remove_parent()
+
+
+def test_other_user_and_container_cannot_remove_a_parent(client):
+    client.detach_parent()
+    command = ["remove-parent", client.name, "--uid=0"]
+    with FLOCKFORK_PATH.open("rb") as program:  # Its path can be private to root.
+        options = {"executable": f"/proc/self/fd/{program.fileno()}", "user": 1000}
+        process = client.pool.start_command(*command, pass_fds=[program.fileno()], **options)
+    assert "only root can remove" in read_error(process)
+    container = ["bwrap", "--dev-bind", "/", "/", "--unshare-pid", "--", FLOCKFORK_PATH]
+    process = client.pool.start_command("local", "exec", "host0", "--", *container, *command)
+    assert "a container cannot remove" in read_error(process)
     client.remove_parent()
 
 
