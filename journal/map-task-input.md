@@ -5,6 +5,8 @@ share again from the file. Tasks need cuts that depend only on the records, from
 only once. And the scan of the main job, 100 million pairs in two gzip files, took 62 s on the reference
 cluster, more than the 52 s of alignment.
 
+[distributed-cuts.md](distributed-cuts.md) has since replaced the second inflater and the payloads. The markers and the task sizes remain.
+
 All figures below are from one 32-core virtual machine (AMD EPYC) at a load average of 10 to 23, with
 the files in the page cache. The same single-threaded run took between 0.66 and 0.90 s on it, so only
 alternating runs compare. The reads are from `wgsim -e 0.01`, 150 bases. *Constant* and *realistic*
