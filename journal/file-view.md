@@ -89,3 +89,7 @@ The main job (2 million pairs to sorted BAM, 16 clones, 1 Gbit/s, three alternat
   publishes or frees something. It misses a disk that another program fills and empties between two checks.
 - Tasks keep their parent's process ID, so Python's `tempfile` repeats its names in them. Refusing a name that another task of the host had used still gave a wrong output on two hosts. The shim now
   makes the interpreter reseed it.
+
+## Separate machines
+
+Question: a host takes a mount for its parent's if their boot IDs and devices are equal. Do virtual machines from one image have equal boot IDs?

@@ -100,6 +100,11 @@ absl::Status AdminSession::RunOperation() {
     case Request::INSPECT_FORK: {
       FF_ASSIGN_OR_RETURN(ForkState state, ReadFork());
       AddLiveUsage(context_.channels, request_.live_usage_count(), state);
+      if (state.IsCommitted() && !state.HasEnded() && !state.record.stored_image_id().empty()) {
+        const auto image = ImageCatalog(context_.etcd)
+                               .ReadEntry(state.record.stored_image_id(), GetEtcdDeadline());
+        return SendFork(state, image.ok() ? image->record.wait_reason() : "");
+      }
       if (state.record.phase() != proto::ForkRecord::QUEUED) return SendFork(state);
       FF_ASSIGN_OR_RETURN(const std::string wait_reason,
                           QueueStore(context_.etcd).DescribeWait(state.record, GetEtcdDeadline()));

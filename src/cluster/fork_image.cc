@@ -33,7 +33,7 @@ absl::Status ValidateDelta(const proto::ImageDelta& delta, uint64_t page_count) 
 
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     Pager& pager, FileService* files, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot, std::shared_ptr<const FileRoots> file_roots,
+    std::shared_ptr<PageSource> snapshot, std::shared_ptr<FileOrigin> file_origin,
     std::function<bool()> has_snapshot_exited) {
   auto image = std::make_shared<ForkImage>();
   image->has_snapshot_exited = std::move(has_snapshot_exited);
@@ -64,7 +64,7 @@ absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
   config.snapshot = std::move(snapshot);
   FF_ASSIGN_OR_RETURN(image->generation, pager.OpenGeneration(std::move(config)));
   if (files != nullptr) {
-    image->files = files->OpenGeneration(spec, image->descriptor, std::move(file_roots));
+    image->files = files->OpenGeneration(spec, image->descriptor, std::move(file_origin));
     image->files->UpdateGroup(group.servers(), group.receivers());
   }
   image->spec = std::move(spec);

@@ -14,7 +14,7 @@ namespace flockfork {
 class FileService;
 class GenerationFiles;
 class Pager;
-struct FileRoots;
+class FileOrigin;
 
 // One fork's generation, opened on this host.
 struct ForkImage {
@@ -25,11 +25,11 @@ struct ForkImage {
   std::function<bool()> has_snapshot_exited = [] { return false; };  // Only on the parent's host.
 };
 
-// Validates `spec` and joins `group`. `snapshot` and `file_roots` are null except on the parent's
+// Validates `spec` and joins `group`. `snapshot` and `file_origin` are null except on the parent's
 // host.
 absl::StatusOr<std::shared_ptr<const ForkImage>> OpenForkImage(
     Pager& pager, FileService* files, proto::GenerationSpec spec, const proto::PageGroup& group,
-    std::shared_ptr<PageSource> snapshot, std::shared_ptr<const FileRoots> file_roots = nullptr,
+    std::shared_ptr<PageSource> snapshot, std::shared_ptr<FileOrigin> file_origin = nullptr,
     std::function<bool()> has_snapshot_exited = [] { return false; });
 
 // Returns the size of the pages in `layout` that hold data.

@@ -130,6 +130,7 @@ void ReadFileSettings(TableReader& reader, DaemonConfig::Files& files) {
   }
   reader.ReadBoolean("files.serve_all_mounts", files.serves_all_mounts);
   reader.ReadMebibytes("files.cache_limit_mib", files.cache_limit_bytes);
+  reader.ReadSeconds("files.origin_timeout_seconds", files.origin_timeout);
 }
 
 void ReadTransport(TableReader& reader, TransportOptions& transport) {

@@ -44,6 +44,7 @@ struct DaemonConfig {
     // pool as it would run on separate machines. See journal/file-view.md.
     bool serves_all_mounts = false;
     uint64_t cache_limit_bytes = uint64_t{16} << 30;
+    Duration origin_timeout = 600s;
   };
 
   std::string host_name;  // Default: the kernel's host name.

@@ -54,8 +54,9 @@ class FileClient::QueryClaim {
   std::vector<proto::FileQuery> queries_;
 };
 
-void FileClient::SetHosts(std::vector<proto::HostReference> hosts) {
-  absl::flat_hash_set<std::string> names = {options_.this_host.name()};
+void FileClient::SetHosts(std::vector<proto::HostReference> hosts, bool asks_this_host) {
+  absl::flat_hash_set<std::string> names;
+  if (!asks_this_host) names.insert(options_.this_host.name());
   std::erase_if(hosts, [&](const auto& host) { return !names.insert(host.name()).second; });
   const absl::MutexLock lock(&mutex_);
   hosts_ = std::move(hosts);

@@ -52,7 +52,7 @@ class FileClient {
   explicit FileClient(Options options) : options_(std::move(options)) {}
 
   // Sets the hosts to ask, in this order. Does not block.
-  void SetHosts(std::vector<proto::HostReference> hosts);
+  void SetHosts(std::vector<proto::HostReference> hosts, bool asks_this_host);
   // Makes all current and later fetches fail.
   void StopFetching() { stop_source_.request_stop(); }
 

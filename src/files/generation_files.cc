@@ -4,9 +4,9 @@ namespace flockfork {
 
 GenerationFiles::GenerationFiles(const FileClient::Options& options, const ViewHost& host,
                                  const proto::Descriptor& descriptor,
-                                 std::shared_ptr<const FileRoots> roots)
-    : source_(roots != nullptr ? std::make_unique<FileSource>(std::move(roots), descriptor)
-                               : nullptr),
+                                 std::shared_ptr<FileOrigin> origin)
+    : source_(origin != nullptr ? std::make_unique<FileSource>(std::move(origin), descriptor)
+                                : nullptr),
       client_(options),
       view_(host, client_) {}
 

@@ -11,9 +11,9 @@ namespace flockfork {
 // One host's part in serving the files of one generation's parent. Thread-safe.
 class GenerationFiles {
  public:
-  // `roots` is null except on the parent's host.
+  // `origin` is null except on the host that launches the generation.
   GenerationFiles(const FileClient::Options& options, const ViewHost& host,
-                  const proto::Descriptor& descriptor, std::shared_ptr<const FileRoots> roots);
+                  const proto::Descriptor& descriptor, std::shared_ptr<FileOrigin> origin);
   ~GenerationFiles() { client_.StopFetching(); }
 
   FileView& GetView() { return view_; }
@@ -23,7 +23,7 @@ class GenerationFiles {
   void UpdateGroup(const Hosts& servers, const Hosts& receivers) {
     std::vector<proto::HostReference> hosts(servers.begin(), servers.end());
     hosts.insert(hosts.end(), receivers.begin(), receivers.end());
-    client_.SetHosts(std::move(hosts));
+    client_.SetHosts(std::move(hosts), /*asks_this_host=*/source_ != nullptr);
   }
   // Makes this host a standby. Returns whether clones could start from it.
   bool PrepareStandby(const proto::Descriptor& descriptor) {

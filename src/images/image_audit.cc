@@ -38,8 +38,12 @@ absl::Status ImageAudit::DeleteObsoleteCopies(const std::string& image_id,
              !HasReplicaOn(part.record(), context_.this_host.name()) &&
              CountLiveReplicas(context_, part) >= kReplicaCount;
     };
+    const std::vector<proto::ResultReference> parts = ListParts(entry->record);
+    // The part with the added files gets a new version from time to time.
+    const bool is_outdated = !parts.empty() && file.age >= DiskAudit::kMinOrphanAge &&
+                             std::ranges::count(parts, file.name, GetFileName) == 0;
     FF_RETURN_IF_ERROR(directory.DeleteFileIf(image_id, file.name, [&] {
-      return std::ranges::any_of(ListParts(entry->record), is_replaced);
+      return is_outdated || std::ranges::any_of(parts, is_replaced);
     }));
   }
   return absl::OkStatus();

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "images/image_files.h"
 #include "images/image_replicas.h"
 #include "maintenance/host_context.h"
 #include "paging/stored/image_file.h"
@@ -44,6 +45,7 @@ absl::Status StoreImage(const ClusterContext& context, const CapturedImage& imag
         absl::StrFormat("an image needs the disks of %d hosts, but %d is up; start another host",
                         kReplicaCount, hosts.size()));
   }
+  FF_ASSIGN_OR_RETURN(*data.mutable_stored_files(), CaptureImageFiles(context, image));
   data.set_interface_version(kImageInterfaceVersion);
   data.set_serialized_descriptor(image.descriptor->SerializeAsString());
   data.set_process_command(image.summary.command);

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/status.h"
+#include "images/image_files.h"
 #include "paging/stored/image_file.h"
 #include "protocol/image_interface.h"
 #include "results/result_service.h"
@@ -59,8 +60,10 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
       const auto reader,
       ImageFileReader::Open(std::bind_front(&ReplicatedFile::ReadBytes, file), image->image_id));
   proto::StoredImageData data;
+  proto::ImageFiles startup_files;
   const auto descriptor = std::make_shared<proto::Descriptor>();
   if (!data.ParseFromString(reader->GetHeader().launch_data()) ||
+      !startup_files.ParseFromString(data.stored_files()) ||
       !descriptor->ParseFromString(data.serialized_descriptor())) {
     return absl::DataLossError("the header of image " + record.image_id() + " is malformed");
   }
@@ -75,9 +78,10 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
                     descriptor->platform()};
   image->descriptor = descriptor;
   image->pages = reader;
-  image->stored_files = data.stored_files();
+  const auto files = std::make_shared<ImageFiles>(context, record.image_id(), startup_files);
+  image->stored_files = files;
   return OpenedImage{record.image_id(), image, data.program_description(),
-                     data.default_clone_hosts()};
+                     data.default_clone_hosts(), files};
 }
 
 }  // namespace
@@ -101,21 +105,26 @@ absl::StatusOr<ForkRequest> OpenedImage::MakeForkRequest(
   return request;
 }
 
+std::shared_ptr<const OpenedImage> OpenedImages::FindImage(const std::string& image_id) {
+  const absl::MutexLock lock(&mutex_);
+  const auto known = std::ranges::find(images_, image_id, &OpenedImage::image_id);
+  if (known == images_.end()) return nullptr;
+  images_.splice(images_.begin(), images_, known);
+  return images_.front();
+}
+
 absl::StatusOr<std::shared_ptr<const OpenedImage>> OpenedImages::OpenImage(
     const proto::StoredImageRecord& record) {
-  {
+  std::shared_ptr<const OpenedImage> opened = FindImage(record.image_id());
+  if (opened == nullptr) {
+    FF_ASSIGN_OR_RETURN(OpenedImage image, ReadImage(context_, record));
+    CloseImage(record.image_id());  // A concurrent call can have added it.
     const absl::MutexLock lock(&mutex_);
-    const auto known = std::ranges::find(images_, record.image_id(), &OpenedImage::image_id);
-    if (known != images_.end()) {
-      images_.splice(images_.begin(), images_, known);
-      return images_.front();
-    }
+    if (images_.size() == kMaxOpenedImageCount) images_.pop_back();
+    opened = images_.emplace_front(std::make_shared<OpenedImage>(std::move(image)));
   }
-  FF_ASSIGN_OR_RETURN(OpenedImage image, ReadImage(context_, record));
-  CloseImage(record.image_id());  // A concurrent call can have added it.
-  const absl::MutexLock lock(&mutex_);
-  if (images_.size() == kMaxOpenedImageCount) images_.pop_back();
-  return images_.emplace_front(std::make_shared<OpenedImage>(std::move(image)));
+  opened->files->LoadAddedFiles(record).IgnoreError();  // The parent's host has them too.
+  return opened;
 }
 
 std::vector<std::string> OpenedImages::ListImageIds() const {

@@ -12,6 +12,8 @@
 
 namespace flockfork {
 
+class ImageFiles;
+
 // A stored image that is ready for launches. Its pages come from this host's replica if that is
 // intact, and otherwise from another host's.
 struct OpenedImage {
@@ -21,6 +23,7 @@ struct OpenedImage {
   SharedCapturedImage image;
   std::string program_description;
   std::string default_clone_hosts;
+  std::shared_ptr<ImageFiles> files;
 };
 
 // The images that this host has used last. Thread-safe.
@@ -34,6 +37,8 @@ class OpenedImages {
   void CloseImage(const std::string& image_id);
 
  private:
+  std::shared_ptr<const OpenedImage> FindImage(const std::string& image_id);
+
   const ClusterContext& context_;
   mutable absl::Mutex mutex_;
   std::list<std::shared_ptr<const OpenedImage>> images_ ABSL_GUARDED_BY(mutex_);  // Newest first.

@@ -5,6 +5,7 @@
 #include "cluster/files/written_files.h"
 #include "config/daemon_config.h"
 #include "files/generation_files.h"
+#include "files/source/detached_readers.h"
 #include "proto/file_service.grpc.pb.h"
 #include "results/data_directory.h"
 #include "rpc/channel_pool.h"
@@ -15,6 +16,7 @@ namespace {
 
 // A holder gets its blocks from the holders before it.
 constexpr Duration kBlockArrivalTimeout = 3s;
+constexpr Duration kOriginCallTimeout = 30s;
 
 class PoolFilePeers final : public FilePeers {
  public:
@@ -31,6 +33,10 @@ class PoolFilePeers final : public FilePeers {
   absl::StatusOr<proto::CachedBlocksReply> ReadCachedBlocks(
       const Call& call, const proto::CachedBlocksRequest& request) override {
     return CallHost(call, &Stub::ReadCachedBlocks, request);
+  }
+  absl::StatusOr<proto::FileResult> ReadOriginFile(const Call& call,
+                                                   const proto::OriginFileRequest& request) {
+    return CallHost(call, &Stub::ReadOriginFile, request);
   }
 
  private:
@@ -62,6 +68,7 @@ class FileService::Server final : public proto::Files::Service {
          const DataDirectory& data_directory, ChannelPool& channels)
       : this_host_(this_host),
         source_timeout_(config.source_timeout),
+        origin_timeout_(config.files.origin_timeout),
         view_host_{config.data_directory / "layers", config.runtime_directory,
                    config.files.host_paths, config.files.serves_all_mounts},
         peers_(channels),
@@ -80,11 +87,11 @@ class FileService::Server final : public proto::Files::Service {
 
   std::shared_ptr<GenerationFiles> OpenGeneration(const proto::GenerationSpec& spec,
                                                   const proto::Descriptor& descriptor,
-                                                  std::shared_ptr<const FileRoots> roots) {
+                                                  std::shared_ptr<FileOrigin> origin) {
     auto files = std::make_shared<GenerationFiles>(
         FileClient::Options{peers_, cache_, this_host_, spec.generation_id(), spec.owner_uid(),
-                            source_timeout_},
-        view_host_, descriptor, std::move(roots));
+                            spec.is_stored() ? origin_timeout_ : source_timeout_},
+        view_host_, descriptor, std::move(origin));
     const absl::MutexLock lock(&mutex_);
     absl::erase_if(generations_, [](const auto& entry) { return entry.second.expired(); });
     generations_[spec.generation_id()] = files;
@@ -120,6 +127,15 @@ class FileService::Server final : public proto::Files::Service {
     return grpc::Status::OK;
   }
 
+  grpc::Status ReadOriginFile(grpc::ServerContext* /*context*/,
+                              const proto::OriginFileRequest* request,
+                              proto::FileResult* result) override {
+    *result = ToFileResult(detached_readers_.AnswerQuery(request->setup(), request->query()));
+    return grpc::Status::OK;
+  }
+
+  PoolFilePeers& GetPeers() { return peers_; }
+
  private:
   absl::StatusOr<std::shared_ptr<GenerationFiles>> FindGeneration(const std::string& id) {
     const absl::MutexLock lock(&mutex_);
@@ -130,9 +146,11 @@ class FileService::Server final : public proto::Files::Service {
 
   const proto::HostReference& this_host_;
   const Duration source_timeout_;
+  const Duration origin_timeout_;
   const ViewHost view_host_;
   PoolFilePeers peers_;
   BlockCache cache_;
+  DetachedReaders detached_readers_;
   absl::Mutex mutex_;
   absl::flat_hash_map<std::string, std::weak_ptr<GenerationFiles>> generations_
       ABSL_GUARDED_BY(mutex_);
@@ -145,10 +163,19 @@ FileService::FileService(const DaemonConfig& config, const proto::HostReference&
 
 FileService::~FileService() = default;
 
-std::shared_ptr<GenerationFiles> FileService::OpenGeneration(
-    const proto::GenerationSpec& spec, const proto::Descriptor& descriptor,
-    std::shared_ptr<const FileRoots> roots) {
-  return server_->OpenGeneration(spec, descriptor, std::move(roots));
+std::shared_ptr<GenerationFiles> FileService::OpenGeneration(const proto::GenerationSpec& spec,
+                                                             const proto::Descriptor& descriptor,
+                                                             std::shared_ptr<FileOrigin> origin) {
+  return server_->OpenGeneration(spec, descriptor, std::move(origin));
+}
+
+absl::StatusOr<proto::FileResult> FileService::ReadOriginFile(
+    const proto::HostReference& host, const proto::OriginFileRequest& request) {
+  FF_ASSIGN_OR_RETURN(
+      proto::FileResult result,
+      server_->GetPeers().ReadOriginFile({host, Clock::now() + kOriginCallTimeout}, request));
+  FF_RETURN_IF_ERROR(GetResultStatus(result));
+  return result;
 }
 
 grpc::Service& FileService::GetRpcService() { return *server_; }

@@ -2,8 +2,10 @@
 
 #include <memory>
 
+#include "base/status.h"
 #include "proto/control.pb.h"
 #include "proto/descriptor.pb.h"
+#include "proto/files.pb.h"
 
 namespace grpc {
 class Service;
@@ -13,9 +15,9 @@ namespace flockfork {
 
 class ChannelPool;
 class DataDirectory;
+class FileOrigin;
 class GenerationFiles;
 struct DaemonConfig;
-struct FileRoots;
 
 // Connects the file views and sources of this host to those of the others. Thread-safe.
 class FileService {
@@ -25,10 +27,14 @@ class FileService {
               const DataDirectory& data_directory, ChannelPool& channels);
   ~FileService();
 
-  // `roots` is null except on the parent's host.
+  // `origin` is null except on the host that launches the generation.
   std::shared_ptr<GenerationFiles> OpenGeneration(const proto::GenerationSpec& spec,
                                                   const proto::Descriptor& descriptor,
-                                                  std::shared_ptr<const FileRoots> roots);
+                                                  std::shared_ptr<FileOrigin> origin);
+
+  // Works as DetachedReaders::AnswerQuery on `host`.
+  absl::StatusOr<proto::FileResult> ReadOriginFile(const proto::HostReference& host,
+                                                   const proto::OriginFileRequest& request);
 
   grpc::Service& GetRpcService();
 

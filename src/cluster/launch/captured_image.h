@@ -15,6 +15,8 @@
 
 namespace flockfork {
 
+class FileOrigin;
+
 // What the placement of clones needs. For a running guest it is known before the capture ends.
 struct ImageSummary {
   std::string command;
@@ -34,7 +36,7 @@ struct CapturedImage {
   std::shared_ptr<const proto::Descriptor> descriptor;
   std::shared_ptr<PageSource> pages;
   std::shared_ptr<const FileRoots> file_roots;  // Null if `is_stored`.
-  std::string stored_files;
+  std::shared_ptr<FileOrigin> stored_files;     // Null otherwise.
   // Whether `pages` is lost for good, as after a kill of the snapshot process. Does not block.
   std::function<bool()> is_source_lost = [] { return false; };
   proto::ImageDelta delta;  // Against the parent's earlier images.

@@ -13,6 +13,7 @@
 #include "cluster/launch/task_source_probe.h"
 #include "cluster/provisioning/clone_provisioner.h"
 #include "config/daemon_config.h"
+#include "files/source/reader_pool.h"
 #include "metrics/metrics.h"
 
 namespace flockfork {
@@ -289,8 +290,12 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
 
   auto page_source = std::make_shared<MonitoredPageSource>(captured_image_->pages);
   page_source_ = page_source.get();
+  std::shared_ptr<FileOrigin> file_origin = captured_image_->stored_files;
+  if (const auto& roots = captured_image_->file_roots) {
+    file_origin = std::make_shared<ReaderPool>(roots, *captured_image_->descriptor);
+  }
   FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, context_.files, std::move(spec), group,
-                                            std::move(page_source), captured_image_->file_roots,
+                                            std::move(page_source), std::move(file_origin),
                                             captured_image_->is_source_lost));
   return absl::OkStatus();
 }

@@ -37,10 +37,9 @@ bool NeedsData(const proto::FileRequest::Item& item, const proto::FileResult& re
 
 }  // namespace
 
-FileSource::FileSource(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
-    : roots_(std::move(roots)),
-      startup_directories_(std::begin(kCommonDirectories), std::end(kCommonDirectories)),
-      readers_(roots_, descriptor) {
+FileSource::FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descriptor& descriptor)
+    : origin_(std::move(origin)),
+      startup_directories_(std::begin(kCommonDirectories), std::end(kCommonDirectories)) {
   // The clones' hosts probably share a network file system, whose indexes are slow to read.
   const auto add_path = [&](const std::string& path, std::vector<std::string>& paths) {
     const bool is_remote = std::ranges::any_of(descriptor.mounts(), [&](const proto::Mount& mount) {
@@ -67,14 +66,6 @@ void FileSource::CompleteAttributes(const proto::FileQuery& query,
                                     proto::FileAttributes& attributes) {
   const proto::InodeVersion& version = attributes.version();
   attributes.set_view_inode(GetViewInode(version.device(), version.inode()));
-  if (!attributes.handle().empty()) {
-    const std::optional<bool> was_renamed =
-        roots_->rename_watch.WasRenamed(version.device(), attributes.handle());
-    if (was_renamed.has_value() && (*was_renamed || !roots_->is_backdated)) {
-      attributes.set_has_changed(*was_renamed);
-    }
-    attributes.clear_handle();
-  }
   if (query.has_changed()) attributes.set_has_changed(true);
 }
 
@@ -113,15 +104,8 @@ absl::StatusOr<FileClient::Result> FileSource::ResolveQuery(const proto::FileQue
   if (const proto::FileAnswer* const answer = answers_.FindAnswer(query); answer && !needs_data) {
     return FileClient::Result{answer};
   }
-  proto::FileResult result;
-  std::string digest;
-  if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
-    digest = GetOperatingSystemDigest();
-  } else {
-    FF_ASSIGN_OR_RETURN(result, readers_.AnswerQuery(query));
-    if (result.has_data()) digest = ComputeDigest(result.data());
-  }
-  result.mutable_answer()->set_digest(digest);
+  FF_ASSIGN_OR_RETURN(proto::FileResult result, origin_->AnswerQuery(query));
+  const std::string digest = result.answer().digest();
   CompleteAnswer(query, *result.mutable_answer());
   FF_ASSIGN_OR_RETURN(const proto::FileAnswer* const answer,
                       answers_.AddAnswer(std::move(*result.mutable_answer())));

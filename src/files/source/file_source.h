@@ -4,16 +4,16 @@
 
 #include "files/answer_table.h"
 #include "files/file_client.h"
+#include "files/source/file_origin.h"
 #include "files/source/holder_table.h"
-#include "files/source/reader_pool.h"
 
 namespace flockfork {
 
-// Answers the queries about one parent's files on its host. The first answer to a query is final,
-// so all clones see the same files. Thread-safe.
+// Answers the queries about one parent's files on the host that launches its fork. The first answer
+// to a query is final, so all clones see the same files. Thread-safe.
 class FileSource {
  public:
-  FileSource(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor);
+  FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descriptor& descriptor);
 
   proto::FileReply AnswerQueries(const proto::FileRequest& request);
   // The log starts with what every clone needs to start and to run programs.
@@ -28,11 +28,10 @@ class FileSource {
   uint64_t GetViewInode(uint64_t device, uint64_t inode);
   void AnswerStartupQueries();
 
-  const std::shared_ptr<const FileRoots> roots_;
+  const std::shared_ptr<FileOrigin> origin_;
   std::vector<std::string> startup_paths_;
   std::vector<std::string> startup_directories_;
   absl::once_flag startup_flag_;
-  ReaderPool readers_;
   AnswerTable answers_;
 
   absl::Mutex mutex_;

@@ -9,6 +9,8 @@
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
 #include "files/answer_table.h"
+#include "files/block_cache.h"
+#include "files/operating_system.h"
 #include "protocol/framing.h"
 
 namespace flockfork {
@@ -97,7 +99,33 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
   reader_released_.NotifyOne();
 }
 
+void ReaderPool::ApplyRenameWatch(proto::FileAttributes& attributes) const {
+  if (attributes.handle().empty()) return;
+  const std::optional<bool> was_renamed =
+      roots_->rename_watch.WasRenamed(attributes.version().device(), attributes.handle());
+  if (was_renamed.has_value() && (*was_renamed || !roots_->is_backdated)) {
+    attributes.set_has_changed(*was_renamed);
+  }
+  attributes.clear_handle();
+}
+
 absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery& query) {
+  proto::FileResult result;
+  if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
+    result.mutable_answer()->set_digest(GetOperatingSystemDigest());
+    return result;
+  }
+  FF_ASSIGN_OR_RETURN(result, CallReader(query));
+  proto::FileAnswer& answer = *result.mutable_answer();
+  if (result.has_data()) answer.set_digest(ComputeDigest(result.data()));
+  if (answer.has_attributes()) ApplyRenameWatch(*answer.mutable_attributes());
+  for (proto::FileAnswer::Entry& entry : *answer.mutable_entries()) {
+    if (entry.has_attributes()) ApplyRenameWatch(*entry.mutable_attributes());
+  }
+  return result;
+}
+
+absl::StatusOr<proto::FileResult> ReaderPool::CallReader(const proto::FileQuery& query) {
   FF_ASSIGN_OR_RETURN(std::unique_ptr<Reader> reader, AcquireReader());
   proto::FileResult result;
   absl::Status status;

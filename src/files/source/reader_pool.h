@@ -6,23 +6,24 @@
 #include "base/condition_variable.h"
 #include "base/status.h"
 #include "checkpoint/files/file_roots.h"
-#include "proto/files.pb.h"
+#include "files/source/file_origin.h"
 
 namespace flockfork {
 
 // The flockfork-file-reader processes of one parent, which start on demand. Thread-safe.
-class ReaderPool {
+class ReaderPool final : public FileOrigin {
  public:
   ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor);
-  ~ReaderPool();
+  ~ReaderPool() override;
 
-  // Fails as FileReader::AnswerQuery does, or with Unavailable.
-  absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query);
+  absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
 
  private:
   class Reader;
 
   absl::StatusOr<std::unique_ptr<Reader>> AcquireReader();
+  absl::StatusOr<proto::FileResult> CallReader(const proto::FileQuery& query);
+  void ApplyRenameWatch(proto::FileAttributes& attributes) const;
   // A null `reader` has ended.
   void ReleaseReader(std::unique_ptr<Reader> reader);
 

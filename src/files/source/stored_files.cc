@@ -1,0 +1,42 @@
+#include "files/source/stored_files.h"
+
+namespace flockfork {
+
+absl::StatusOr<proto::FileResult> StoredFiles::AnswerQuery(const proto::FileQuery& query) {
+  {
+    const absl::MutexLock lock(&mutex_);
+    const auto entry = results_.find(query.SerializeAsString());
+    if (entry != results_.end()) return entry->second;
+  }
+  FF_ASSIGN_OR_RETURN(proto::FileResult result, ask_origin_(query));
+  *result.mutable_answer()->mutable_query() = query;
+  if (AddResult(result)) on_addition_();
+  return result;
+}
+
+bool StoredFiles::AddResult(const proto::FileResult& result) {
+  // A large file must not displace the names and the small files that later tasks need.
+  const bool is_large_file =
+      result.has_data() && result.answer().query().expected_version().size_bytes() > kMaxBytes / 4;
+  const size_t result_bytes = result.ByteSizeLong();
+  const absl::MutexLock lock(&mutex_);
+  if (size_bytes_ + result_bytes > (is_large_file ? kMaxBytes / 2 : kMaxBytes) ||
+      !results_.try_emplace(result.answer().query().SerializeAsString(), result).second) {
+    return false;
+  }
+  size_bytes_ += result_bytes;
+  return true;
+}
+
+void StoredFiles::AddResults(const proto::FileReply& results) {
+  for (const proto::FileResult& result : results.results()) AddResult(result);
+}
+
+proto::FileReply StoredFiles::ListResults() const {
+  proto::FileReply results;
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [key, result] : results_) *results.add_results() = result;
+  return results;
+}
+
+}  // namespace flockfork

@@ -1,0 +1,160 @@
+#include "images/image_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/files/file_service.h"
+#include "files/source/file_source.h"
+#include "files/source/reader_pool.h"
+#include "images/image_replicas.h"
+#include "maintenance/host_context.h"
+#include "results/result_service.h"
+
+namespace flockfork {
+namespace {
+
+constexpr int kAddedFilesPartIndex = 1;
+constexpr Duration kStoreInterval = 500ms;
+// A clone that waits repeats its query more often.
+constexpr Duration kWaitReasonLifetime = 5s;
+
+}  // namespace
+
+absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
+                                              const CapturedImage& image) {
+  const proto::Descriptor& descriptor = *image.descriptor;
+  if (descriptor.confinement().has_own_mounts()) {
+    return absl::FailedPreconditionError(
+        "the program runs in a container, whose mounts end with it, so its image cannot be stored; "
+        "run it outside the container, or without --detach");
+  }
+  proto::ImageFiles files;
+  files.set_origin_host_name(context.this_host.name());
+  files.mutable_setup()->set_fork_time_ns(image.file_roots->fork_time_ns);
+  proto::Credentials& credentials = *files.mutable_setup()->mutable_credentials();
+  credentials = descriptor.threads(0).credentials();
+  // They were valid only in that namespace.
+  if (descriptor.confinement().has_user_namespace()) credentials.clear_effective_capabilities();
+
+  ReaderPool readers(image.file_roots, descriptor);
+  const auto startup_files =
+      std::make_shared<StoredFiles>(std::bind_front(&ReaderPool::AnswerQuery, &readers));
+  FileSource(startup_files, descriptor).ReadAnswerLog(/*first_index=*/0);
+  *files.mutable_results() = startup_files->ListResults();
+  return files.SerializeAsString();
+}
+
+ImageFiles::ImageFiles(const ClusterContext& context, std::string image_id,
+                       const proto::ImageFiles& files)
+    : context_(context),
+      image_id_(std::move(image_id)),
+      origin_host_name_(files.origin_host_name()),
+      setup_(files.setup()),
+      files_(std::bind_front(&ImageFiles::AskOriginHost, this), [this] {
+        has_unstored_files_ = true;
+        thread_.RequestStep();
+      }) {
+  files_.AddResults(files.results());
+}
+
+absl::StatusOr<proto::FileResult> ImageFiles::AskOriginHost(const proto::FileQuery& query) const {
+  FF_ASSIGN_OR_RETURN(const proto::HostReference host,
+                      context_.hosts.FindLiveHost(origin_host_name_, GetEtcdDeadline()));
+  proto::OriginFileRequest request;
+  *request.mutable_setup() = setup_;
+  *request.mutable_query() = query;
+  return context_.files->ReadOriginFile(host, request);
+}
+
+absl::StatusOr<proto::FileResult> ImageFiles::AnswerQuery(const proto::FileQuery& query) {
+  absl::StatusOr<proto::FileResult> result = files_.AnswerQuery(query);
+  if (!absl::IsUnavailable(result.status())) return result;
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (Clock::now() >= wait_end_time_) {
+      wait_reason_ =
+          absl::StrCat("waiting for ", query.path(), ", which only ", origin_host_name_, " has");
+    }
+    wait_end_time_ = Clock::now() + kWaitReasonLifetime;
+  }
+  thread_.RequestStep();
+  return AddContext(result.status(), "only " + origin_host_name_ + " has it");
+}
+
+absl::Status ImageFiles::LoadAddedFiles(const proto::StoredImageRecord& record) {
+  const absl::MutexLock lock(&mutex_);
+  published_wait_reason_ = record.wait_reason();
+  if (!published_wait_reason_.empty()) thread_.RequestStep();
+  if (record.parts_size() <= kAddedFilesPartIndex) return absl::OkStatus();
+  const proto::ResultRecord& part = record.parts(kAddedFilesPartIndex);
+  if (part.digest() == loaded_digest_) return absl::OkStatus();
+  std::string bytes(part.size_bytes(), '\0');
+  FF_RETURN_IF_ERROR(context_.results
+                         .ReadResult(image_id_, kAddedFilesPartIndex, part, /*offset=*/0,
+                                     std::as_writable_bytes(std::span(bytes)))
+                         .status());
+  proto::FileReply results;
+  if (!results.ParseFromString(bytes)) return absl::DataLossError("the added files are malformed");
+  files_.AddResults(results);
+  loaded_digest_ = part.digest();
+  return absl::OkStatus();
+}
+
+TimePoint ImageFiles::PublishWaitReason() {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const std::string reason = Clock::now() < wait_end_time_ ? wait_reason_ : "";
+  if (reason == published_wait_reason_) return reason.empty() ? TimePoint::max() : wait_end_time_;
+  lock.Release();
+  ImageCatalog catalog = GetImageCatalog(context_);
+  auto entry = catalog.ReadEntry(image_id_, GetEtcdDeadline());
+  if (entry.ok()) entry->record.set_wait_reason(reason);
+  if (absl::IsNotFound(entry.status()) ||
+      (entry.ok() && catalog.UpdateRecord(*entry, GetEtcdDeadline()).ok())) {
+    const absl::MutexLock update_lock(&mutex_);
+    published_wait_reason_ = reason;
+  }
+  return Clock::now() + kStoreInterval;
+}
+
+TimePoint ImageFiles::StoreIfChanged() {
+  if (Clock::now() < next_store_time_) return next_store_time_;
+  if (!has_unstored_files_.exchange(false)) return TimePoint::max();
+  const TimePoint start_time = Clock::now();
+  const absl::Status status = StoreAddedFiles();
+  // Each store writes all files again, so it gets a fifth of the time.
+  next_store_time_ = Clock::now() + std::max(kStoreInterval, 4 * (Clock::now() - start_time));
+  if (status.ok() && !has_unstored_files_) {
+    spdlog::info("image_id={} has all files that its clones have read", image_id_);
+  } else if (!status.ok() && !absl::IsNotFound(status)) {
+    spdlog::warn("image_id={} cannot store the files that its clones have read: {}", image_id_,
+                 std::string(status.message()));
+    has_unstored_files_ = true;
+    next_store_time_ += 10 * kStoreInterval;
+  }
+  return next_store_time_;
+}
+
+absl::Status ImageFiles::StoreAddedFiles() {
+  ImageCatalog catalog = GetImageCatalog(context_);
+  FF_ASSIGN_OR_RETURN(ImageCatalog::Entry entry, catalog.ReadEntry(image_id_, GetEtcdDeadline()));
+  // The parent's host still has what a lost part had.
+  const absl::Status load_status = LoadAddedFiles(entry.record);
+  if (absl::IsUnavailable(load_status)) return load_status;
+
+  const std::string bytes = files_.ListResults().SerializeAsString();
+  size_t offset = 0;
+  const auto read_bytes = [&](std::span<std::byte> buffer) -> absl::StatusOr<size_t> {
+    const size_t size = bytes.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), offset);
+    offset += size;
+    return size;
+  };
+  FF_ASSIGN_OR_RETURN(
+      const proto::ResultRecord part,
+      context_.results.ReplicateResult(
+          image_id_, kAddedFilesPartIndex, /*attempt=*/0, read_bytes,
+          [] { return std::vector<proto::HostReference>(); }, stop_source_.get_token()));
+  if (entry.record.parts_size() == kAddedFilesPartIndex) entry.record.add_parts();
+  *entry.record.mutable_parts(kAddedFilesPartIndex) = part;
+  return catalog.UpdateRecord(entry, GetEtcdDeadline());
+}
+
+}  // namespace flockfork

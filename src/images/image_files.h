@@ -1,0 +1,51 @@
+// The served files of stored images. The image file has those that every clone needs, and a second
+// part of the image has those that clones have read since.
+#pragma once
+
+#include "base/step_thread.h"
+#include "cluster/cluster_context.h"
+#include "cluster/launch/captured_image.h"
+#include "files/source/stored_files.h"
+#include "proto/stored_image.pb.h"
+
+namespace flockfork {
+
+// Returns a serialized proto::ImageFiles. Refuses an image whose mounts end with its process.
+absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
+                                              const CapturedImage& image);
+
+// Asks the parent's host for what the image lacks, and adds that to the image. Thread-safe.
+class ImageFiles final : public FileOrigin {
+ public:
+  ImageFiles(const ClusterContext& context, std::string image_id, const proto::ImageFiles& files);
+  ~ImageFiles() override { stop_source_.request_stop(); }
+
+  absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
+
+  // Takes over what other hosts have added to the image.
+  absl::Status LoadAddedFiles(const proto::StoredImageRecord& record);
+
+ private:
+  absl::StatusOr<proto::FileResult> AskOriginHost(const proto::FileQuery& query) const;
+  TimePoint PublishWaitReason();
+  TimePoint StoreIfChanged();
+  absl::Status StoreAddedFiles();
+
+  const ClusterContext& context_;
+  const std::string image_id_;
+  const std::string origin_host_name_;
+  const proto::FileReaderSetup setup_;
+  StoredFiles files_;
+  std::stop_source stop_source_;
+  std::atomic<bool> has_unstored_files_ = false;
+  TimePoint next_store_time_;  // Used only by thread_.
+  absl::Mutex mutex_;
+  std::string loaded_digest_ ABSL_GUARDED_BY(mutex_);
+  std::string wait_reason_ ABSL_GUARDED_BY(mutex_);
+  TimePoint wait_end_time_ ABSL_GUARDED_BY(mutex_);
+  std::string published_wait_reason_ ABSL_GUARDED_BY(mutex_);
+  StepThread thread_{"ff-image-files",
+                     [this] { return std::min(PublishWaitReason(), StoreIfChanged()); }};
+};
+
+}  // namespace flockfork

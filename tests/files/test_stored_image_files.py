@@ -1,0 +1,82 @@
+"""The served files of a detached parent."""
+
+import sys
+
+import pytest
+from file_views import AS_USER, run_view_pool
+from local_pool import wait_until
+
+# Prints the file that each read is named after.
+SCRIPT = """
+import sys
+for line in open(sys.argv[1]):
+    if line.startswith(">"):
+        try:
+            print(open(line[1:].strip()).read(), end="")
+        except OSError as error:
+            print(error.strerror)
+"""
+SERVE = ["serve", "--detach", "files", "--", sys.executable, "-c", SCRIPT, "{}"]
+
+
+def start_job(view, *paths):
+    options = ["--parent=files", "--clones=1", "--clone-hosts=host3", "--allow-split-dependence"]
+    options += ["--host=host2", "--input=-", "--output=-"]
+    command = [*AS_USER, view.pool.flockfork_path, "map", *options]
+    job = view.pool.start_command("local", "exec", "host2", "--", *command, cwd="/")
+    job.stdin.write("".join(f">{path}\nA\n" for path in paths))
+    job.stdin.close()
+    job.stdin = None
+    return job
+
+
+def read_output(job):
+    output, errors = job.communicate(timeout=120)
+    assert job.returncode == 0, errors
+    return output
+
+
+def count_complete_stores(pool):
+    logs = [pool.read_daemon_log(f"host{index}") for index in range(4)]
+    return "".join(logs).count("has all files that its clones have read")
+
+
+def read_wait_reason(pool):
+    return pool.read_json("inspect", pool.read_json("forks")[-1]["fork_id"])["wait_reason"]
+
+
+@pytest.fixture
+def detached_view(run_pool):
+    with run_view_pool(run_pool, 4) as pool:
+        view = pool.create_subdirectory("work")
+        view.run_script("mkdir other; for name in a b other/c d secret; do echo $name >$name; done")
+        view.run_script("chmod 600 secret")
+        view.run_program(*AS_USER, view.pool.flockfork_path, *SERVE)
+        yield view
+
+
+def test_files_keep_their_bytes_and_outlive_the_host_of_the_parent(detached_view):
+    view, pool = detached_view, detached_view.pool
+    expected_output = "a\nPermission denied\nNo such file or directory\n"
+    assert read_output(start_job(view, "a", "secret", "missing")) == expected_output
+    view.run_script("echo changed | tee a b")
+    assert read_output(start_job(view, "a")) == "a\n"
+    assert "/b, or a directory above it, has changed" in start_job(view, "b").communicate()[1]
+
+    store_count = count_complete_stores(pool)
+    assert read_output(start_job(view, "d")) == "d\n"
+    wait_until(lambda: count_complete_stores(pool) > store_count)
+    pool.inject_fault("host0", "kill")
+    pool.inject_fault("host1,host2,host3", "reboot")
+    assert read_output(start_job(view, "a", "secret", "missing")) == expected_output
+
+    job = start_job(view, "other/c")
+    wait_until(lambda: "/other, which only host0 has" in read_wait_reason(pool))
+    pool.inject_fault("host0", "reboot")
+    assert read_output(job) == "other/c\n"
+
+
+def test_image_of_a_container_is_refused(view):
+    sandbox = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", "/mnt"]
+    result = view.run_flockfork(*SERVE[:4], *sandbox, *SERVE[4:], check=False)
+    assert result.returncode == 1 and "whose mounts end with it" in result.stderr
