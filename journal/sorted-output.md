@@ -3,6 +3,8 @@
 The main job writes 94 GB of SAM in 52 s. Sorting it on the submitting host would take an estimated 1,000 to
 3,000 CPU seconds, so the clones' hosts sort, exchange and compress, and the command joins BGZF blocks.
 
+The exchange, the retained inputs and the recovery below were later replaced: see [sort-shuffle.md](sort-shuffle.md) and [output-parts.md](output-parts.md).
+
 ## Options
 
 | | Hosts own ranges, filled while tasks finish | Sorted runs, merged by range at the end (chosen) |

@@ -1,9 +1,7 @@
 #include "base/spool_file.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/statvfs.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,9 +13,10 @@ namespace flockfork {
 namespace {
 
 std::atomic<uint64_t> min_free_disk_bytes = 0;
-const std::function<int()>* open_disk_file = nullptr;
 
-absl::StatusOr<UniqueFd> CreateUnlinkedFile() {
+}  // namespace
+
+absl::StatusOr<UniqueFd> CreateSpoolFile() {
   for (const char* directory : std::array<const char*, 3>{getenv("TMPDIR"), "/var/tmp", "/tmp"}) {
     if (directory == nullptr || *directory == '\0') continue;
     UniqueFd fd(open(directory, O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
@@ -27,27 +26,6 @@ absl::StatusOr<UniqueFd> CreateUnlinkedFile() {
     if (fd.IsValid() && unlink(path.c_str()) == 0) return fd;
   }
   return MakeErrnoError("cannot create a file in TMPDIR, /var/tmp or /tmp");
-}
-
-// The upper layer of a clone's overlay can be in memory too.
-bool MayBeInMemory(int fd) {
-  struct statfs file_system {};
-  return fstatfs(fd, &file_system) == 0 &&
-         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == OVERLAYFS_SUPER_MAGIC);
-}
-
-}  // namespace
-
-void SetDiskFileSource(std::function<int()> open_file) {
-  open_disk_file = new std::function<int()>(std::move(open_file));
-}
-
-absl::StatusOr<UniqueFd> CreateSpoolFile() {
-  absl::StatusOr<UniqueFd> file = CreateUnlinkedFile();
-  if (open_disk_file != nullptr && (!file.ok() || MayBeInMemory(file->Get()))) {
-    if (const int fd = (*open_disk_file)(); fd >= 0) return UniqueFd(fd);
-  }
-  return file;
 }
 
 void SetMinFreeDiskBytes(uint64_t min_free_bytes) { min_free_disk_bytes = min_free_bytes; }

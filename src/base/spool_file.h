@@ -1,16 +1,11 @@
 #pragma once
 
-#include <functional>
 #include <string_view>
 
 #include "base/status.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
-
-// Makes CreateSpoolFile try `open_file`, which returns a descriptor or a negative value, if it
-// finds only a tmpfs or no directory at all. Call it before the first CreateSpoolFile.
-void SetDiskFileSource(std::function<int()> open_file);
 
 // Creates an unlinked file in TMPDIR, or else in /var/tmp or /tmp.
 absl::StatusOr<UniqueFd> CreateSpoolFile();
