@@ -160,9 +160,7 @@ absl::Status ImageCapture::DescribeSnapshot(const std::shared_ptr<SnapshotProces
     if (needs_hold && !status.ok()) return status;
   }
   // A seccomp filter of the guest could kill the snapshot for its vmsplice(2).
-  if (descriptor_.confinement().seccomp_filters().empty()) {
-    FF_RETURN_IF_ERROR(snapshot->EnablePageHolds(deadline));
-  }
+  if (descriptor_.confinement().seccomp_filters().empty()) snapshot->EnablePageHolds();
   // A page that is partly scratch differs from the snapshot's.
   const RangeSet altered_ranges =
       zero_ranges.Unite(AlignHints(scratch_ranges_.GetRanges(), Rounding::kOutward));

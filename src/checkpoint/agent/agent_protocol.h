@@ -11,7 +11,7 @@
 
 namespace flockfork::agent_protocol {
 
-inline constexpr uint32_t kVersion = 6;
+inline constexpr uint32_t kVersion = 7;
 
 // See trampolines.S.
 struct Trampolines {
@@ -56,7 +56,6 @@ enum class Opcode : uint64_t {
   // each of its up to kMaxHeldBlockCount 2 MiB blocks. No answer.
   kHoldPages = 11,
   kHoldBlocks = 12,
-  kQueryHoldSupport = 13,  // Answer: 1. An unknown opcode is answered with `argument`.
 };
 
 inline constexpr uint64_t kMaxHeldBlockCount = 8;

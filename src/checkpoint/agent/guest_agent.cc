@@ -100,8 +100,6 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
       return OpenReceivedPath(command.size_bytes);
     case Opcode::kForkProbe:
       return ForkProbe();
-    case Opcode::kQueryHoldSupport:
-      return 1;
     default:
       return static_cast<int64_t>(command.argument);
   }

@@ -118,14 +118,6 @@ absl::Status SnapshotProcess::HoldAtExit(uid_t uid, RangeSet ranges) {
   return absl::OkStatus();
 }
 
-absl::Status SnapshotProcess::EnablePageHolds(TimePoint deadline) {
-  const absl::MutexLock lock(&call_mutex_);
-  FF_ASSIGN_OR_RETURN(const int64_t answer,
-                      CallAgent<int64_t>(socket_.Get(), {Opcode::kQueryHoldSupport}, deadline));
-  can_hold_pages_ = answer == 1 && CanPipesHoldPages();
-  return absl::OkStatus();
-}
-
 absl::StatusOr<std::vector<UniqueFd>> SnapshotProcess::HoldPages(std::span<const PageHold> holds) {
   const absl::MutexLock lock(&hold_mutexes_[hold_call_count_++ % hold_mutexes_.size()]);
   if (!can_hold_pages_) return absl::UnavailableError("the snapshot process cannot hold pages");

@@ -52,7 +52,7 @@ class SnapshotProcess : public ByteSource {
   void MakeIdle(std::span<const AddressRange> released_ranges);
 
   // HoldPages fails before this call, and after its first timeout.
-  absl::Status EnablePageHolds(TimePoint deadline);
+  void EnablePageHolds() { can_hold_pages_ = CanPipesHoldPages(); }
   // See RequestPageHolds. Takes at most PageHold::kMaxCount holds.
   absl::StatusOr<std::vector<UniqueFd>> HoldPages(std::span<const PageHold> holds);
 
