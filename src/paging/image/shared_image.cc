@@ -1,5 +1,7 @@
 #include "paging/image/shared_image.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/machine.h"
@@ -38,16 +40,31 @@ SharedImage::SharedImage(std::shared_ptr<HostImage> image,
         served_blocks.push_back(block);
     });
   }
-  if (disk_file_ == nullptr) return;
+  if (disk_file_ != nullptr) StartDiskSweep();
+}
+
+void SharedImage::StartDiskSweep() {
+  const ImageIndex& index = image_->GetIndex();
+  const PageSet& present_pages = image_->GetPresentPages();
+  std::vector<PageRange> blocks;
   VisitBlocks(index.GetAllPages(), [&](PageRange block) {
     uint64_t absent_pages = 0;
     ForEachWordMask(block, [&](size_t word, uint64_t /*mask*/) {
       absent_pages |= disk_file_->GetPages().GetWord(word) & ~present_pages.GetWord(word) &
                       ~index.GetServedPages().GetWord(word);
     });
-    if (absent_pages == 0) return;
-    disk_pool_.SubmitFunction([this, block] { LoadDiskPages(block); }, /*is_urgent=*/false);
+    if (absent_pages != 0) blocks.push_back(block);
   });
+  unloaded_block_count_ = blocks.size();
+  for (const PageRange block : blocks) {
+    const auto load_block = [this, block, block_count = blocks.size(), start_time = Clock::now()] {
+      LoadDiskPages(block);
+      if (--unloaded_block_count_ > 0) return;
+      spdlog::info("loaded an image from the disk cache: block_count={} ms={}", block_count,
+                   ToMicroseconds(Clock::now() - start_time) / 1000);
+    };
+    disk_pool_.SubmitFunction(load_block, /*is_urgent=*/false);
+  }
 }
 
 void SharedImage::AddListener(Listener& listener) {

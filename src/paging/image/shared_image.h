@@ -58,6 +58,7 @@ class SharedImage {
   void PrepareNextBlocks(PageRange block);
   void PrepareBlock(PageRange block);
   void EvictServedBlocks(PageRange new_block, bool has_room);
+  void StartDiskSweep();
   void LoadDiskBlock(uint64_t block_index);
 
   const std::shared_ptr<HostImage> image_;
@@ -70,6 +71,7 @@ class SharedImage {
   PageSet expected_blocks_{page_count_};
   std::array<std::atomic<PageIndex>, 16> recent_block_ends_{};  // Of the last swept blocks.
   PageSet requested_disk_blocks_{page_count_ / ImageFileBlock::kSlotCount + 1};
+  std::atomic<size_t> unloaded_block_count_ = 0;
 
   absl::Mutex eviction_mutex_;
   int standby_count_ ABSL_GUARDED_BY(eviction_mutex_) = 0;
