@@ -101,7 +101,8 @@ void WaitForMigration(const SnapshotReader& reader, uint64_t address) {
 struct FrameMatches {
   std::vector<AddressRange> resident_ranges;
   std::vector<AddressRange> swapped_ranges;
-  std::vector<PageHold> holds;  // They cover the base's frames of `resident_ranges`.
+  std::vector<PageHold> holds;  // They cover the frames of `resident_ranges`.
+  bool is_base_holder = true;
   bool overlaps_page_moves = false;
   bool has_missed_moving_page = false;  // The kernel counts a move only at the end of its batch.
 };
@@ -162,23 +163,25 @@ absl::StatusOr<FrameMatches> CompareFrames(const SnapshotReader& snapshot,
       matches.has_missed_moving_page = true;
     }
   }
-  if (!matches.resident_ranges.empty()) matches.holds = PlanHolds(chunk, after, frame_table);
+  if (matches.resident_ranges.empty()) return matches;
+  matches.is_base_holder = chunk.address / kChunkBytes % 2 == 0;  // Each has only one thread.
+  matches.holds = PlanHolds(chunk, matches.is_base_holder ? after : entries, frame_table);
   return matches;
 }
 
 // Appends the parts of `holds` at which both processes map a held frame. No other page can occupy
 // that frame between the two reads.
-void ConfirmHeldFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
+void ConfirmHeldFrames(const SnapshotReader& other, const SnapshotReader& holder,
                        std::span<const PageHold> holds, const FrameTable& frame_table,
                        std::vector<AddressRange>& confirmed_ranges) {
   const uint64_t start = holds.front().range.address;
   const size_t page_count = (holds.back().range.GetEnd() - start) / kPageSize;
   std::array<std::array<PageMapEntry, kChunkBytes / kPageSize>, 2> buffers;
-  const auto base_entries = std::span(buffers[0]).first(page_count);
+  const auto held_entries = std::span(buffers[0]).first(page_count);
   const auto entries = std::span(buffers[1]).first(page_count);
-  const auto pipes = base.hold_pages(holds);
-  if (!pipes.ok() || !base.read_entries(start, base_entries).ok() ||
-      !snapshot.read_entries(start, entries).ok()) {
+  const auto pipes = holder.hold_pages(holds);
+  if (!pipes.ok() || !holder.read_entries(start, held_entries).ok() ||
+      !other.read_entries(start, entries).ok()) {
     return;
   }
   for (const auto& [range, has_huge_pages] : holds) {
@@ -187,11 +190,11 @@ void ConfirmHeldFrames(const SnapshotReader& snapshot, const SnapshotReader& bas
       const size_t index = (address - start) / kPageSize;
       if (address == range.address || address % kHugePageSize == 0) {
         is_held = !frame_table.MayBeHugeZeroPage(address, entries[index]) &&
-                  (!has_huge_pages || frame_table.IsHugePage(base_entries.subspan(index)));
+                  (!has_huge_pages || frame_table.IsHugePage(held_entries.subspan(index)));
       }
-      // After MADV_FREE, a collapse can replace a held zero page. Only the base maps the result.
-      if (is_held && !base_entries[index].IsExclusive() && entries[index].IsPresent() &&
-          entries[index].HasSameLocation(base_entries[index]) &&
+      // After MADV_FREE, a collapse can replace a held zero page. Only the holder maps the result.
+      if (is_held && !held_entries[index].IsExclusive() && entries[index].IsPresent() &&
+          entries[index].HasSameLocation(held_entries[index]) &&
           IdentifiesAnonymousPage(entries[index], frame_table)) {
         AppendRange(confirmed_ranges, {address, kPageSize});
       }
@@ -207,7 +210,9 @@ std::vector<AddressRange> TakeConfirmedRanges(const SnapshotReader& snapshot,
   std::vector<AddressRange> confirmed_ranges;
   for (std::span<const PageHold> holds = matches.holds; !holds.empty();) {
     const size_t hold_count = std::min(holds.size(), PageHold::kMaxCount);
-    ConfirmHeldFrames(snapshot, base, holds.first(hold_count), frame_table, confirmed_ranges);
+    ConfirmHeldFrames(matches.is_base_holder ? snapshot : base,
+                      matches.is_base_holder ? base : snapshot, holds.first(hold_count),
+                      frame_table, confirmed_ranges);
     holds = holds.subspan(hold_count);
   }
   matches.resident_ranges =

@@ -24,8 +24,8 @@ using PageMoveCounter = std::function<std::optional<uint64_t>()>;
 // Returns the parts of `ranges` at which both processes map the same anonymous page frame or swap
 // slot. Omits the kernel's zero pages, and whatever cannot be read: all of it if a process has
 // ended, or if the caller lacks CAP_SYS_ADMIN. Equal frames are confirmed until `deadline`: while
-// `base` holds them, or else by their bytes. The bytes of equal swap slots are compared only if the
-// kernel keeps moving pages.
+// one process holds them, or else by their bytes. The bytes of equal swap slots are compared only
+// if the kernel keeps moving pages.
 RangeSet FindSharedFrames(const SnapshotReader& snapshot, const SnapshotReader& base,
                           std::span<const AddressRange> ranges, TimePoint deadline,
                           const PageMoveCounter& read_move_count = ReadPageMoveCount);
