@@ -70,7 +70,9 @@ absl::StatusOr<proto::FileResult> ImageFiles::AnswerQuery(const proto::FileQuery
   if (!absl::IsUnavailable(result.status())) return result;
   {
     const absl::MutexLock lock(&mutex_);
-    if (Clock::now() >= wait_end_time_) {
+    // A prefetch is not repeated.
+    if (Clock::now() >= wait_end_time_) wait_reason_.clear();
+    if (std::exchange(last_failed_path_, query.path()) == query.path()) {
       wait_reason_ =
           absl::StrCat("waiting for ", query.path(), ", which only ", origin_host_name_, " has");
     }

@@ -41,6 +41,7 @@ class ImageFiles final : public FileOrigin {
   TimePoint next_store_time_;  // Used only by thread_.
   absl::Mutex mutex_;
   std::string loaded_digest_ ABSL_GUARDED_BY(mutex_);
+  std::string last_failed_path_ ABSL_GUARDED_BY(mutex_);
   std::string wait_reason_ ABSL_GUARDED_BY(mutex_);
   TimePoint wait_end_time_ ABSL_GUARDED_BY(mutex_);
   std::string published_wait_reason_ ABSL_GUARDED_BY(mutex_);
