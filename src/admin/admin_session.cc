@@ -28,7 +28,9 @@ namespace {
 
 using Request = proto::AdminRequest;
 
-constexpr Duration kMinReadInterval = 20ms;
+// A watcher pauses for this long for each member that it has read, up to kMaxReadPause.
+constexpr Duration kReadPausePerMember = 1ms;
+constexpr Duration kMaxReadPause = 20ms;
 constexpr Duration kMaxReadInterval = 1s;
 // A kill request waits this long for the processes to end. A host that is cut off ends them later.
 constexpr Duration kExitTimeout = 5s;
@@ -206,7 +208,8 @@ absl::Status AdminSession::FollowFork(const ForkVisitor& visit) {
         latest_revision.SetRevision(latest.revision);
       });
     }
-    SleepUnlessStopped(kMinReadInterval, stop_token_);
+    SleepUnlessStopped(std::min(std::ssize(state.members) * kReadPausePerMember, kMaxReadPause),
+                       stop_token_);
     latest_revision.WaitUntilAbove(state.revision, Clock::now() + kMaxReadInterval, stop_token_);
   } while (!stop_token_.stop_requested());
   return absl::UnavailableError("flockforkd is stopping");
