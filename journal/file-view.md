@@ -60,8 +60,9 @@ The final figures are in [docs/performance.md](../docs/performance.md#served-fil
 `wirefilter` on pipes lost packets in the first three rows. A cache on tmpfs did not help the cold case. In the warm case, the clone itself used about 0.7 s of CPU, against 0.4 s
 of wall time locally, so prefetching alone cannot reach the target. Untried: one FUSE connection for each user, whose kernel caches would outlast a fork.
 
-Fan-out to 64 clones should take 1.15 copies, and took 3.35, 1.20, 10.74 and 23.52, in 15 to 43 s. Two further runs were ended after 43 and 52 s. The cause is not known. A guess: holders that
-wait for the one disk exceed their timeouts, are excluded, and leave their receivers to the parent's host.
+Fan-out to 64 clones should take 1.15 copies, and took 3.35, 1.20, 10.74 and 23.52, in 15 to 43 s. Two further runs were ended after 43 and 52 s. My guess was the one disk, and it was wrong. The parent's host assigned
+each block of a request under a lock of its own, so two hosts could each wait for a block that the other would store only after its own wait. The timeouts then excluded healthy holders. With one lock for a
+request, and a second holder before the parent's host, a run on six cores of a busy machine took 1.08 copies.
 
 The main job (2 million pairs to sorted BAM, 16 clones, 1 Gbit/s, three alternating runs, equal records), in seconds:
 
@@ -93,3 +94,14 @@ The main job (2 million pairs to sorted BAM, 16 clones, 1 Gbit/s, three alternat
 ## Separate machines
 
 Question: a host takes a mount for its parent's if their boot IDs and devices are equal. Do virtual machines from one image have equal boot IDs?
+Three one-core machines of a cluster had three different ones.
+
+## Stored images
+
+| Question | Option | Verdict |
+|---|---|---|
+| The fork instant | That of each job, as for an attached parent | Would pair a loaded index with a newer `.fai` |
+| | The capture | Chosen |
+| What is stored | Every file that a task might open | Unbounded |
+| | The startup answers, and what tasks have read since, as a second part of the image | Chosen. Repair, drain and removal already handle parts. Each addition writes the part again, so it is limited to 64 MiB |
+| Containers | Rebuild the binds from the descriptor, or copy the image's file system | Not built. They are refused |

@@ -46,6 +46,7 @@ TEST(ImageInterfaceTest, CallsToTheWorkerAreUnchanged) {
               ElementsAre("d/ld.so", "--library-path", "d", "d/flockfork-worker"));
   EXPECT_THAT(ListValues(FileMode::kForbid, FileMode::kMerge, FileMode::kCollect),
               ElementsAre(0, 1, 2));
+  EXPECT_EQ(sizeof(channel_protocol::ReadNumbering), 32);
   EXPECT_THAT(
       ListValues(Operation::kOpenInput, Operation::kAttachStatusFile, Operation::kAttachErrorPipe,
                  Operation::kAttachForbiddenOutput, Operation::kReportNoMatch,

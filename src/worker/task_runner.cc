@@ -79,7 +79,7 @@ class TaskExecution {
     file_mode_ = GetFileMode(input);
     texts_ = std::move(texts);
     if (input.has_align()) summary_.emplace(input);
-    FF_RETURN_IF_ERROR(StartProcess(file_mode_));
+    FF_RETURN_IF_ERROR(StartProcess(file_mode_, input.read_numbering()));
     if (input.has_encoding()) {
       FF_RETURN_IF_ERROR(StartEncoderProcess(input));
     } else {
@@ -118,7 +118,7 @@ class TaskExecution {
     return summary_.has_value() ? summary_->GetStoredBytes() : encoder_.GetEncodedBytes();
   }
 
-  absl::Status StartProcess(FileMode file_mode) {
+  absl::Status StartProcess(FileMode file_mode, const proto::TaskInput::ReadNumbering& request) {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     FF_ASSIGN_OR_RETURN(SocketPair channel, CreateSocketPair(SOCK_STREAM));
     file_log_.Reset(memfd_create(kTaskFileLogName, MFD_CLOEXEC));
@@ -126,6 +126,10 @@ class TaskExecution {
       return MakeErrnoError("cannot create the log of the task's files");
     }
     SendAll(channel.local.Get(), &file_mode, sizeof file_mode, file_log_.Get());
+    const channel_protocol::ReadNumbering numbering{
+        request.first_read_ordinal(), request.read_count(), request.batch_base_count(),
+        request.new_batch_base_count()};
+    SendAll(channel.local.Get(), &numbering, sizeof numbering);
     const uint32_t flags = task_files::kReportChanges |
                            (file_mode == FileMode::kForbid ? 0 : task_files::kPrivateWrites);
     const int process_fd = guest::StartTaskProcess(context_.cluster, pipe.write_end.Get(),

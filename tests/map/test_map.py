@@ -40,8 +40,7 @@ def test_tasks_equal_standalone_runs(shared_pool, tmp_path, index_directory, nam
     job = create_aligner_job(tmp_path, index_directory, name, is_paired)
     job.run_map(shared_pool)
     job.assert_tasks_equal_standalone_runs()
-    if name != "bwa":
-        assert job.read_output_lines() == job.run_standalone()
+    assert job.read_output_lines() == job.run_standalone()
 
 
 def test_tasks_equal_standalone_runs_after_host_is_killed(create_pool, tmp_path, index_directory):
@@ -191,7 +190,7 @@ def test_interleaved_mates_stay_paired(shared_pool, tmp_path, index_directory, n
     job = MapJob(tmp_path, command + ["-K30000"] * (name == "bwa"), (records,))
     job.run_map(shared_pool)
     assert sum(job.read_task_record_counts()) == len(records)
-    job.assert_tasks_equal_standalone_runs()
+    assert job.read_output_lines() == job.run_standalone()
     flags = [int(line.split("\t")[1]) for line in job.read_output_lines() if line[0] != "@"]
     assert all(flag & 1 for flag in flags)
 

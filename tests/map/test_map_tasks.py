@@ -45,14 +45,6 @@ def test_output_is_independent_of_clone_count_and_input_form(
     assert run_and_read_records() == expected_records
 
 
-def test_bwa_tasks_end_with_its_batches(shared_pool, tmp_path, index_directory):
-    command = get_aligner_command("bwa", index_directory, is_paired=True)
-    job = MapJob(tmp_path, [*command, "-K30000"], MATES)
-    job.run_map(shared_pool)
-    job.assert_tasks_equal_standalone_runs()
-    assert {count % 150 for count in job.read_task_record_counts()} == {0}
-
-
 def test_input_can_be_standard_input(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["cat", "{}"], READS)
     job.input_names = ["-"]

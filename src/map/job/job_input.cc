@@ -28,6 +28,7 @@ void JobInput::ConfigureCuts(const proto::ProgramDescription& program, bool cuts
     options.requires_read_names = program.merge_plan().needs_read_names();
     header_check_.emplace(program).AddGlobs(options);
   }
+  cut_options_ = options;
   cutter_ = TaskCutter::Create(std::move(lanes_by_input_), queue_.GetStorage(), OpenSequentialLane,
                                std::move(options));
 }
@@ -46,11 +47,15 @@ void JobInput::StartTasks(bool relates_equal_names) {
 }
 
 absl::StatusOr<InputTask> JobInput::CutTask() {
+  if (!std::exchange(has_cut_task_, true)) {
+    FF_ASSIGN_OR_RETURN(read_numberer_, ReadNumberer::Create(cut_options_, *cutter_, queue_));
+  }
   FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
   if (header_check_.has_value()) FF_RETURN_IF_ERROR(header_check_->AddTask(*cutter_, task));
   if (repeated_name_check_.has_value()) {
     FF_RETURN_IF_ERROR(repeated_name_check_->AddTask(*cutter_, task));
   }
+  if (read_numberer_.has_value()) read_numberer_->NumberReads(task);
   return task;
 }
 

@@ -3,6 +3,7 @@
 #include "genomics/alignments/bam_lane.h"
 #include "map/job/independence_check.h"
 #include "map/job/job_queue.h"
+#include "map/job/read_numberer.h"
 #include "map/job/repeated_name_check.h"
 
 namespace flockfork {
@@ -30,7 +31,10 @@ class JobInput {
   JobQueue& queue_;
   std::vector<LaneFiles> lanes_by_input_;  // Until cutter_ takes them.
   BamInputs bam_inputs_;
+  CutOptions cut_options_;
   std::unique_ptr<TaskCutter> cutter_;
+  bool has_cut_task_ = false;
+  std::optional<ReadNumberer> read_numberer_;
   std::optional<HeaderCheck> header_check_;
   std::optional<RepeatedNameCheck> repeated_name_check_;
 };

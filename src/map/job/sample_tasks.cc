@@ -26,19 +26,9 @@ absl::Status ReadSampleOutput(const ReceivedTask& task, SampleOutput& output) {
 
 absl::StatusOr<std::vector<SampleOutput>> RunSamples(JobQueue& queue,
                                                      std::span<const InputTexts> samples) {
-  // The callbacks can outlive this call if the job fails.
-  const auto tasks = std::make_shared<std::map<size_t, ReceivedTask>>();
-  for (size_t index = 0; index < samples.size(); ++index) {
-    queue.SubmitTask({}, EncodeTextPayload(samples[index]),
-                     [&queue, tasks, index](ReceivedTask task) {
-                       queue.UpdateCondition([&] { tasks->emplace(index, std::move(task)); });
-                     });
-  }
-  FF_RETURN_IF_ERROR(queue.WaitForCondition([&] { return tasks->size() == samples.size(); }));
-  std::vector<SampleOutput> outputs(samples.size());
-  for (const auto& [index, task] : *tasks)
-    FF_RETURN_IF_ERROR(ReadSampleOutput(task, outputs[index]));
-  return outputs;
+  std::vector<TaskPayload> payloads(samples.size());
+  std::ranges::transform(samples, payloads.begin(), EncodeTextPayload);
+  return RunSampleTasks(queue, std::move(payloads));
 }
 
 absl::StatusOr<std::string> MergeOutputs(const proto::ProgramDescription& program,
@@ -58,6 +48,22 @@ absl::StatusOr<std::string> MergeOutputs(const proto::ProgramDescription& progra
 }
 
 }  // namespace
+
+absl::StatusOr<std::vector<SampleOutput>> RunSampleTasks(JobQueue& queue,
+                                                         std::vector<TaskPayload> payloads) {
+  // The callbacks can outlive this call if the job fails.
+  const auto tasks = std::make_shared<std::map<size_t, ReceivedTask>>();
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    queue.SubmitTask({}, std::move(payloads[index]), [&queue, tasks, index](ReceivedTask task) {
+      queue.UpdateCondition([&] { tasks->emplace(index, std::move(task)); });
+    });
+  }
+  FF_RETURN_IF_ERROR(queue.WaitForCondition([&] { return tasks->size() == payloads.size(); }));
+  std::vector<SampleOutput> outputs(payloads.size());
+  for (const auto& [index, task] : *tasks)
+    FF_RETURN_IF_ERROR(ReadSampleOutput(task, outputs[index]));
+  return outputs;
+}
 
 absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& program,
                                                std::optional<uint64_t> header_line_count,

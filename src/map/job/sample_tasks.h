@@ -9,6 +9,10 @@
 
 namespace flockfork {
 
+// Returns the whole output of each task, or Aborted if the program fails on one.
+absl::StatusOr<std::vector<SampleOutput>> RunSampleTasks(JobQueue& queue,
+                                                         std::vector<TaskPayload> payloads);
+
 // Runs CheckSplitIndependence as tasks of `queue`.
 absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& program,
                                                std::optional<uint64_t> header_line_count,

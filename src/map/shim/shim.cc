@@ -24,6 +24,7 @@
 #include "map/shim/output_guard.h"
 #include "map/shim/pipe_guard.h"
 #include "map/shim/process_restart.h"
+#include "map/shim/read_counter.h"
 #include "map/shim/runtime/clone_marker.h"
 #include "map/shim/runtime/private_heap.h"
 #include "map/shim/runtime/python_names.h"
@@ -61,6 +62,12 @@ void ReportNoMatch(int exit_status, void* argument) {
       report.channel.ReportNoMatch().ok()) {
     std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe)
   }
+}
+
+void CheckReadCounterAtExit(int exit_status, void* channel) {
+  const absl::Status status = CheckReadCounter();
+  if (exit_status == 0 && !status.ok())
+    static_cast<WorkerChannel*>(channel)->ReportFailureAndExit(status);
 }
 
 }  // namespace
@@ -332,6 +339,7 @@ absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   is_forking_ = false;
   FF_RETURN_IF_ERROR(channel->RedirectStandardError());
   on_exit(ReportNoMatch, new NoMatchReport{policy_.no_match_exit_status, getpid(), *channel});
+  on_exit(CheckReadCounterAtExit, channel);
   RedirectSharedSegments(
       [channel](int segment_id) { return channel->DeferRemoval(segment_id, /*path=*/""); });
   FF_RETURN_IF_ERROR(GuardFileOutput(policy_, cluster, *channel));

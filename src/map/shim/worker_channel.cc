@@ -2,6 +2,7 @@
 
 #include "base/socket_io.h"
 #include "map/shim/loaded_file_log.h"
+#include "map/shim/read_counter.h"
 #include "protocol/map/control_protocol.h"
 
 namespace flockfork {
@@ -19,9 +20,12 @@ WorkerChannel::WorkerChannel(int channel_fd)
 absl::StatusOr<channel_protocol::FileMode> WorkerChannel::ReceiveFileMode() const {
   channel_protocol::FileMode mode{};
   UniqueFd file_log;
-  const int error = ReceiveAll(channel_fd_, &mode, sizeof mode, &file_log);
+  channel_protocol::ReadNumbering numbering;
+  int error = ReceiveAll(channel_fd_, &mode, sizeof mode, &file_log);
+  if (error == 0) error = ReceiveAll(channel_fd_, &numbering, sizeof numbering);
   if (error != 0) return absl::ErrnoToStatus(-error, "cannot receive from the worker");
   StartTaskLog(file_log.Get());
+  RequestReadNumbering(numbering);
   return mode;
 }
 

@@ -13,7 +13,7 @@ class WorkerChannel {
  public:
   explicit WorkerChannel(int channel_fd);
 
-  // Also starts the task's file log. Call it once.
+  // Also starts the task's file log and its numbering of reads. Call it once.
   absl::StatusOr<channel_protocol::FileMode> ReceiveFileMode() const;
 
   // Makes the job fail with `error` if the file `fd` is not empty after the task.

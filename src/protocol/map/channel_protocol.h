@@ -13,6 +13,14 @@ inline constexpr uint32_t kVersion = 1;
 // keeps only the files that have a merger.
 enum class FileMode : uint8_t { kForbid, kMerge, kCollect };
 
+// Follows that byte. All fields are 0 unless the program is bwa mem.
+struct ReadNumbering {
+  uint64_t first_read_ordinal = 0;
+  uint64_t read_count = 0;
+  uint64_t batch_base_count = 0;  // The program's own, by which the shim finds its counter.
+  uint64_t new_batch_base_count = 0;
+};
+
 enum class Operation : uint32_t {
   // `value` is an input index. The only request with a reply: one byte that carries the read end of
   // a new pipe, which yields the task's records of that input.
