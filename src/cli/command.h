@@ -28,6 +28,7 @@ void AddDeploymentCommands(CLI::App& app);
 void AddDoctorCommand(CLI::App& app);
 void AddForkCommands(CLI::App& app);
 void AddHostCommands(CLI::App& app);
+void AddJobCommands(CLI::App& app);
 void AddLocalCommands(CLI::App& app);
 void AddMapCommand(CLI::App& app);
 void AddParentCommands(CLI::App& app);

@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -9,8 +10,10 @@
 #include "cli/command.h"
 #include "cli/fork_json.h"
 #include "cli/fork_monitor.h"
+#include "cli/job_commands.h"
 #include "cli/listing.h"
 #include "cli/result_download.h"
+#include "protocol/job_id.h"
 #include "report/fork_report.h"
 
 namespace flockfork {
@@ -25,7 +28,7 @@ constexpr double kMaxTimeoutSeconds = 1e9;
 constexpr size_t kForkIdLength = 22;
 
 struct ForkArguments {
-  std::string fork_id;
+  std::string fork_id;  // Or the ID of a job.
   std::optional<uint32_t> clone_id;
   std::optional<uint32_t> attempt;
   std::string output_path;
@@ -37,7 +40,8 @@ struct ForkArguments {
 
 // Replaces a prefix of one listed fork's ID by that ID. The daemon reports any other unknown ID.
 absl::Status CompleteForkId(const AdminClient& client, std::string& fork_id) {
-  if (fork_id.empty() || fork_id.size() >= kForkIdLength) return absl::OkStatus();
+  if (fork_id.empty() || fork_id.size() >= kForkIdLength || HasJobIdPrefix(fork_id))
+    return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(std::vector<proto::ForkSummary> forks, client.ListForks());
   std::erase_if(forks, [&](const auto& fork) { return !fork.fork_id().starts_with(fork_id); });
   if (forks.size() > 1) {
@@ -58,6 +62,8 @@ absl::Status ListForks(const AdminClient& client, const ForkArguments& arguments
 }
 
 absl::Status InspectFork(const AdminClient& client, const ForkArguments& arguments) {
+  if (HasJobIdPrefix(arguments.fork_id))
+    return InspectJob(client, arguments.fork_id, arguments.is_json);
   FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork,
                       client.InspectFork(arguments.fork_id, /*live_usage_count=*/UINT32_MAX));
   if (arguments.is_json) {
@@ -68,36 +74,75 @@ absl::Status InspectFork(const AdminClient& client, const ForkArguments& argumen
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::string> RenderReport(const AdminClient& client, const std::string& id) {
+  std::optional<proto::JobRecord> job;
+  if (HasJobIdPrefix(id)) {
+    FF_ASSIGN_OR_RETURN(job, ReadJobRecord(id));
+  }
+  const std::string& fork_id = job.has_value() ? job->summary().fork_id() : id;
+  const auto fork = client.InspectFork(fork_id, /*live_usage_count=*/UINT32_MAX);
+  if (job.has_value() && absl::IsNotFound(fork.status())) return RenderJobReport(*job);
+  FF_RETURN_IF_ERROR(fork.status());
+  FF_ASSIGN_OR_RETURN(const auto timelines, client.ReadTimelines(fork_id));
+  return RenderForkReport(*fork, timelines, GetUnixMicroseconds());
+}
+
 absl::Status WriteReport(const AdminClient& client, const ForkArguments& arguments) {
-  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork,
-                      client.InspectFork(arguments.fork_id, /*live_usage_count=*/UINT32_MAX));
-  FF_ASSIGN_OR_RETURN(const auto timelines, client.ReadTimelines(arguments.fork_id));
-  const std::string html = RenderForkReport(fork, timelines, GetUnixMicroseconds());
+  FF_ASSIGN_OR_RETURN(const std::string html, RenderReport(client, arguments.fork_id));
   if (arguments.output_path.empty() && isatty(STDOUT_FILENO) != 1) {
     return WriteFully(STDOUT_FILENO, std::as_bytes(std::span(html)));
   }
   const std::string path =
-      arguments.output_path.empty() ? "fork-" + arguments.fork_id + ".html" : arguments.output_path;
+      arguments.output_path.empty()
+          ? (HasJobIdPrefix(arguments.fork_id) ? "job-" : "fork-") + arguments.fork_id + ".html"
+          : arguments.output_path;
   FF_RETURN_IF_ERROR(WriteTextFile(path, html));
   std::cerr << "wrote " << path << '\n';
   return absl::OkStatus();
 }
 
-absl::StatusOr<proto::ForkDetails> ReadFinalState(ForkArguments arguments) {
-  const auto timeout = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(arguments.timeout_seconds));
-  const TimePoint deadline = Clock::now() + timeout;
+absl::Status PrintSelectedLogs(const AdminClient& client, const ForkArguments& arguments) {
+  std::string fork_id = arguments.fork_id;
+  if (HasJobIdPrefix(fork_id)) {
+    FF_ASSIGN_OR_RETURN(const proto::JobRecord job, ReadJobRecord(fork_id));
+    if (!arguments.clone_id.has_value()) return PrintJobLogs(client, job);
+    fork_id = job.summary().fork_id();
+  }
+  return arguments.selects_files
+             ? PrintWrittenFiles(client, fork_id, *arguments.clone_id, arguments.attempt)
+             : PrintLogs(client, fork_id, arguments.clone_id);
+}
+
+int PrintWaitError(const absl::Status& error) {
+  std::cerr << "flockfork: " << error.message() << '\n';
+  return absl::IsDeadlineExceeded(error) ? kTimeoutStatus : kWaitErrorStatus;
+}
+
+int WaitForJobOutcome(const std::string& job_id, TimePoint deadline) {
+  const absl::StatusOr<proto::JobRecord> job = WaitForJob(job_id, deadline);
+  if (!job.ok()) return PrintWaitError(job.status());
+  const proto::JobSummary::State state = job->summary().state();
+  if (state == proto::JobSummary::SUCCEEDED) return EXIT_SUCCESS;
+  std::cerr << "flockfork: the job's state is " << GetJobStateName(state) << ": ";
+  for (const absl::string_view line : absl::StrSplit(job->summary().failure_reason(), '\n')) {
+    std::cerr << MakePrintable(std::string(line)) << '\n';
+  }
+  return state == proto::JobSummary::UNKNOWN ? kUnknownOutcomeStatus : kCloneFailedStatus;
+}
+
+absl::StatusOr<proto::ForkDetails> ReadFinalState(ForkArguments arguments, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CompleteForkId(client, arguments.fork_id));
   return client.WaitForFork(arguments.fork_id, deadline);
 }
 
 int WaitForFork(const ForkArguments& arguments) {
-  const absl::StatusOr<proto::ForkDetails> fork = ReadFinalState(arguments);
-  if (!fork.ok()) {
-    std::cerr << "flockfork: " << fork.status().message() << '\n';
-    return absl::IsDeadlineExceeded(fork.status()) ? kTimeoutStatus : kWaitErrorStatus;
-  }
+  const auto timeout = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(arguments.timeout_seconds));
+  const TimePoint deadline = Clock::now() + timeout;
+  if (HasJobIdPrefix(arguments.fork_id)) return WaitForJobOutcome(arguments.fork_id, deadline);
+  const absl::StatusOr<proto::ForkDetails> fork = ReadFinalState(arguments, deadline);
+  if (!fork.ok()) return PrintWaitError(fork.status());
   if (fork->state() == proto::ForkSummary::SUCCEEDED) return EXIT_SUCCESS;
   if (fork->state() == proto::ForkSummary::UNKNOWN) {
     std::cerr << "flockfork: the fork's outcome is unknown: the host of its task queue was lost or "
@@ -149,7 +194,7 @@ class CommandBuilder {
   CLI::App& AddForkIdArgument(CLI::App& command) const {
     command
         .add_option("FORK_ID", arguments_->fork_id,
-                    "As `flockfork forks` lists it, or a unique prefix")
+                    "As `flockfork forks` or `flockfork jobs` lists it, or a unique prefix")
         ->required();
     return command;
   }
@@ -164,7 +209,7 @@ void AddStatusCommands(CLI::App& app) {
   const std::shared_ptr<ForkArguments>& values = builder.GetArguments();
   builder.AddPoolCommand("forks", "List your forks, oldest first", ListForks)
       .add_flag("--json", values->is_json, "Print JSON");
-  builder.AddForkCommand("inspect", "Show a fork and its clones", InspectFork)
+  builder.AddForkCommand("inspect", "Show a job, or a fork and its clones", InspectFork)
       .add_flag("--json", values->is_json, "Print JSON");
   builder
       .AddPoolCommand("top", "Show the running forks, live",
@@ -175,7 +220,7 @@ void AddStatusCommands(CLI::App& app) {
       .add_flag("--once", values->is_single_frame, "Print once, as when output is not a terminal");
 
   CLI::App& wait = builder.AddForkIdArgument(*app.add_subcommand(
-      "wait", "Wait for every clone; exit 0 if all succeeded, 1 if one failed, 124 on timeout"));
+      "wait", "Wait for a job or a fork; exit 0 if it succeeded, 1 if it failed, 124 on timeout"));
   wait.add_option("--timeout", values->timeout_seconds, "In seconds (default: no limit)")
       ->check(CLI::Range(0.0, kMaxTimeoutSeconds));
   SetExitStatusHandler(wait, [values] { return WaitForFork(*values); });
@@ -192,13 +237,8 @@ void AddOutputCommands(CLI::App& app) {
       .add_option("--output-directory", values->output_path, "Created if necessary")
       ->type_name("DIR")
       ->required();
-  CLI::App& logs = builder.AddForkCommand(
-      "logs", "Print the clones' standard output and error",
-      [](const AdminClient& client, const ForkArguments& arguments) {
-        return arguments.selects_files ? PrintWrittenFiles(client, arguments.fork_id,
-                                                           *arguments.clone_id, arguments.attempt)
-                                       : PrintLogs(client, arguments.fork_id, arguments.clone_id);
-      });
+  CLI::App& logs = builder.AddForkCommand("logs", "Print the clones' standard output and error",
+                                          PrintSelectedLogs);
   CLI::Option* const clone_id =
       logs.add_option("CLONE_ID", values->clone_id, "Default: all clones");
   CLI::Option* const files =
@@ -214,19 +254,23 @@ void AddOutputCommands(CLI::App& app) {
 
 void AddRemovalCommands(CLI::App& app) {
   const CommandBuilder builder(app);
-  builder.AddForkCommand("kill", "End a fork's clones; committed results stay",
+  builder.AddForkCommand("kill", "End a job, or a fork's clones; committed results stay",
                          [](const AdminClient& client, const ForkArguments& arguments) {
-                           return client.KillFork(arguments.fork_id);
+                           const std::string& id = arguments.fork_id;
+                           return HasJobIdPrefix(id) ? KillJob(id) : client.KillFork(id);
                          });
-  builder.AddForkCommand("remove", "End a fork's clones and delete its record, results and logs",
+  builder.AddForkCommand("remove", "End a job or a fork, and delete its record, results and logs",
                          [](const AdminClient& client, const ForkArguments& arguments) {
-                           return client.RemoveFork(arguments.fork_id);
+                           const std::string& id = arguments.fork_id;
+                           return HasJobIdPrefix(id) ? RemoveJob(client, id)
+                                                     : client.RemoveFork(id);
                          });
 }
 
 }  // namespace
 
 void AddForkCommands(CLI::App& app) {
+  AddJobCommands(app);
   AddStatusCommands(app);
   AddOutputCommands(app);
   AddRemovalCommands(app);

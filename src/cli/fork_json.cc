@@ -15,13 +15,6 @@ namespace {
 
 double ToMilliseconds(int64_t microseconds) { return static_cast<double>(microseconds) / 1000; }
 
-// Returns null for a time that has not been recorded.
-Json FormatTime(int64_t unix_us) {
-  if (unix_us == 0) return nullptr;
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMicros(unix_us),
-                          absl::UTCTimeZone());
-}
-
 Json DescribeResult(const proto::ResultRecord& result) {
   return {{"size_bytes", result.size_bytes()},
           {"digest", absl::BytesToHexString(result.digest())},
@@ -93,6 +86,12 @@ std::string GetStateName(proto::ForkSummary::State state, proto::ForkRecord::Pha
 
 }  // namespace
 
+Json FormatTime(int64_t unix_us) {
+  if (unix_us == 0) return nullptr;
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMicros(unix_us),
+                          absl::UTCTimeZone());
+}
+
 Json DescribeHost(const proto::HostStatus& host) {
   const proto::HostRecord& record = host.record();
   return {{"host", record.host().name()},
@@ -149,9 +148,9 @@ Json DescribeFork(const proto::ForkDetails& fork) {
           {"members", clones}};
 }
 
-void PrintForkTables(const Json& fork) {
+void PrintFields(const Json& object) {
   Json fields = Json::array();
-  for (const auto& field : fork.items()) {
+  for (const auto& field : object.items()) {
     const Json& value = field.value();
     const bool is_blank = value.is_string() ? value.get<std::string>().empty() : value.empty();
     if (!is_blank && field.key() != "members") {
@@ -159,7 +158,10 @@ void PrintForkTables(const Json& fork) {
     }
   }
   PrintListing(fields, /*is_json=*/false);
+}
 
+void PrintForkTables(const Json& fork) {
+  PrintFields(fork);
   Json rows = Json::array();
   const auto add_row = [&rows](const Json& clone, const Json& attempt, size_t attempt_number) {
     const Json result = attempt.value("result", Json());

@@ -13,10 +13,6 @@ namespace {
 
 constexpr int kColumnGap = 2;
 
-std::string FormatJson(const nlohmann::ordered_json& value, int indent = -1) {
-  return value.dump(indent, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
-}
-
 std::vector<std::vector<std::string>> FormatCells(const nlohmann::ordered_json& rows) {
   std::vector<std::vector<std::string>> lines(1);
   for (const auto& column : rows.front().items()) {
@@ -32,6 +28,10 @@ std::vector<std::vector<std::string>> FormatCells(const nlohmann::ordered_json& 
 }
 
 }  // namespace
+
+std::string FormatJson(const nlohmann::ordered_json& value, int indent) {
+  return value.dump(indent, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace);
+}
 
 std::string MakePrintable(const std::string& text) {
   std::string result;

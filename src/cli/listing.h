@@ -5,6 +5,9 @@
 
 namespace flockfork {
 
+// Replaces invalid UTF-8. A negative `indent` gives one line.
+std::string FormatJson(const nlohmann::ordered_json& value, int indent = -1);
+
 // Prints `rows`, an array of objects with equal keys, as JSON or as a table with one column per
 // key.
 void PrintListing(const nlohmann::ordered_json& rows, bool is_json);

@@ -3,73 +3,13 @@
 #include <map>
 #include <memory>
 
-#include "base/descriptor_limit.h"
-#include "cli/admin_connection.h"
-#include "cli/clone_hosts.h"
-#include "cli/command.h"
-#include "cli/guest_launcher.h"
-#include "cli/map_program.h"
+#include "cli/map_runner.h"
 #include "cli/pool_locator.h"
-#include "map/job/direct_access.h"
-#include "map/job/job_paths.h"
-#include "map/job/map_job.h"
-#include "map/parent/suspended_program.h"
-#include "map/resident/remote_parent.h"
+#include "map/detached/pool_controller.h"
 #include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {
-
-struct MapArguments {
-  MapOptions options;
-  MapProgram program;
-  std::optional<std::string> parent_name;
-};
-
-absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& arguments,
-                                                        const HostLocation& host) {
-  if (arguments.parent_name.has_value()) {
-    return std::make_shared<RemoteParent>(host.admin_socket_path, *arguments.parent_name);
-  }
-  if (!arguments.options.credentials->GetCredentials().access_key_id().empty()) {
-    RemoveCredentialVariables();
-  }
-  const MapProgram& program = arguments.program;
-  FF_ASSIGN_OR_RETURN(
-      ExpandedCommand command,
-      ExpandCommand(program.command, arguments.options.input_values, program.profile_options));
-  auto parent = std::make_shared<SuspendedProgram>(std::move(command), program.profile_options,
-                                                   arguments.options.collection_path.has_value());
-  FF_RETURN_IF_ERROR(
-      parent->StartProgram(std::bind_front(ExecuteWithShim, program.launch_options)));
-  return parent;
-}
-
-absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
-  if (arguments.options.input_values.size() > kMaxInputCount) {
-    return absl::InvalidArgumentError("--input can be given once, or twice for mate files");
-  }
-  if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
-    return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
-  }
-  const std::string& clone_hosts = arguments.program.launch_options.clone_hosts;
-  arguments.options.clone_hosts = ResolveCloneHosts(clone_hosts);
-  FF_ASSIGN_OR_RETURN(const HostLocation host,
-                      LocateHost(arguments.program.launch_options.host_name));
-  FF_RETURN_IF_ERROR(EnterHostFiles(host));
-  setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
-  FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
-  FF_RETURN_IF_ERROR(CheckCloneHosts(clone_hosts, arguments.parent_name ? nullptr : &host,
-                                     arguments.options.fork_options.clone_count));
-  UseHostNetworkForUrls(host);
-  FF_ASSIGN_OR_RETURN(arguments.options.credentials, LoadJobCredentials(arguments.options));
-  FF_RETURN_IF_ERROR(CheckDirectAccess(arguments.options, client, host.guest_socket_path));
-  return RunMapJob(arguments.options, std::move(client), [&] {
-    auto parent = CreateParent(arguments, host);
-    RaiseDescriptorLimit();  // Every lane stays open. The program keeps the caller's limit.
-    return parent;
-  });
-}
 
 void AddDataPathOption(CLI::App& command, DataPath& data_path) {
   const std::map<std::string, DataPath> values = {{"auto", DataPath::kAuto},
@@ -117,15 +57,8 @@ void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
       ->check(CLI::Range(0.0, 1e9));
 }
 
-}  // namespace
-
-void AddMapCommand(CLI::App& app) {
-  const auto arguments = std::make_shared<MapArguments>();
-  MapOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand(
-      "map",
-      "Fork an unmodified aligner and spread the reads over its clones. In the program's "
-      "arguments, {} stands for the input, or {1} and {2} for mate files");
+// The options that a detached job's controller parses too.
+void AddJobOptions(CLI::App& command, MapOptions& options) {
   command
       .add_option("--input", options.input_values,
                   "FASTQ or FASTA lanes, plain or compressed: paths, s3:// or HTTP URLs, or - for "
@@ -169,6 +102,78 @@ void AddMapCommand(CLI::App& app) {
       "Number of header lines in the program's output (default: the SAM header, if any)");
   command.add_option("--report", options.report_path, "Write the tasks and timings as JSON")
       ->type_name("FILE");
+}
+
+// Returns the given ones of `options` as --NAME=VALUE, except those that name the job's files.
+std::vector<std::string> ListJobArguments(const std::vector<CLI::Option*>& options) {
+  std::vector<std::string> arguments;
+  for (const CLI::Option* option : options) {
+    const std::string name = option->get_name();
+    if (name == "--input" || name == "--output" || name == "--report") continue;
+    for (const std::string& value : option->results()) {
+      arguments.push_back(value.empty() ? name : absl::StrCat(name, "=", value));
+      if (value.empty()) arguments.emplace_back();
+    }
+  }
+  return arguments;
+}
+
+absl::StatusOr<MapOptions> ParseJobArguments(std::vector<std::string> arguments) {
+  CLI::App command;
+  MapOptions options;
+  AddJobOptions(command, options);
+  std::ranges::reverse(arguments);
+  try {
+    command.parse(arguments);
+  } catch (const CLI::ParseError& error) {
+    return absl::InvalidArgumentError(error.what());
+  }
+  return options;
+}
+
+void AddSubmissionOptions(CLI::App& command, MapArguments& arguments) {
+  constexpr size_t kMaxJobKeyBytes = 256;
+  CLI::Option* const detach_flag = command.add_flag("--detach", arguments.is_detached,
+                                                    "Leave the job to the pool, and print its ID");
+  command
+      .add_option("--job-key", arguments.job_key,
+                  "Start nothing if you have a job with this key that has not failed")
+      ->type_name("KEY")
+      ->needs(detach_flag)
+      ->check([](const std::string& key) -> std::string {
+        if (!key.empty() && key.size() <= kMaxJobKeyBytes) return "";
+        return absl::StrCat("a key has 1 to ", kMaxJobKeyBytes, " bytes");
+      });
+  const std::map<std::string, int> priorities = {{"low", -1}, {"normal", 0}, {"high", 1}};
+  command
+      .add_option_function<std::string>(
+          "--priority",
+          [&arguments, priorities](const std::string& name) {
+            arguments.priority = priorities.at(name);
+          },
+          "The order among your queued detached jobs")
+      ->default_str("normal")
+      ->check(CLI::IsMember(priorities));
+}
+
+void AddControllerCommand(CLI::App& app) {
+  SetExitStatusHandler(*app.add_subcommand("run-job")->group(""), []() -> absl::StatusOr<int> {
+    FF_ASSIGN_OR_RETURN(const HostLocation host, LocateHost(""));
+    return RunPoolController(host.admin_socket_path, ParseJobArguments);
+  });
+}
+
+}  // namespace
+
+void AddMapCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<MapArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "map",
+      "Fork an unmodified aligner and spread the reads over its clones. In the program's "
+      "arguments, {} stands for the input, or {1} and {2} for mate files");
+  AddJobOptions(command, arguments->options);
+  const std::vector<CLI::Option*> job_options = command.get_options();
+  AddSubmissionOptions(command, *arguments);
   CLI::Option* const parent_option =
       command
           .add_option("--parent", arguments->parent_name,
@@ -181,7 +186,11 @@ void AddMapCommand(CLI::App& app) {
     if (option->get_name() == "--host" || option->get_name() == "--clone-hosts") continue;
     option->required(false)->excludes(parent_option);
   }
-  SetExitStatusHandler(command, [arguments] { return RunMapCommand(*arguments); });
+  SetExitStatusHandler(command, [arguments, job_options] {
+    arguments->job_arguments = ListJobArguments(job_options);
+    return RunMapCommand(*arguments);
+  });
+  AddControllerCommand(app);
 }
 
 }  // namespace flockfork

@@ -31,6 +31,7 @@
 #include "images/image_repair.h"
 #include "images/image_service.h"
 #include "images/parent_service.h"
+#include "job_service/job_session.h"
 #include "memory/clone_userfaultfds.h"
 #include "process/platform.h"
 #include "results/disk_monitor.h"
@@ -220,19 +221,22 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   AdminOptions admin_options = MakeAdminOptions(config, *pager, table);
   admin_options.duties.pool_duties["image repair"] =
       std::bind_front(&ImageRepair::RunPass, &image_repair);
+  const HostContext host_context{*etcd,           *channels, *registry, hosts,
+                                 *data_directory, parents,   &images};
+  JobHost jobs(host_context, {config.GetGuestSocketPath(), config.requires_slurm_allocation});
+  AddJobService(jobs, admin_options);
 
   const auto parent_recovery =
       std::async(std::launch::async, [&] { RecoverAllParents(context, table); });
   parent_recovery.wait_for(200ms);  // Usually enough for the recent forks, which come first.
 
   const auto serve = [&]() -> absl::Status {
-    const auto admin_server = AdminServer::Start(
-        {*etcd, *channels, *registry, hosts, *data_directory, parents, &images}, admin_options);
+    const auto admin_server = AdminServer::Start(host_context, admin_options);
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
         {&control, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
-         &job_files.GetRpcService()},
+         &job_files.GetRpcService(), &jobs, &jobs.GetReplicaService()},
         [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();
         });

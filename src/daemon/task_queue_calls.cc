@@ -11,7 +11,8 @@ absl::Status ServeOpenTaskQueue(const GuestCall& call, TaskService& tasks) {
   payload.copy(reinterpret_cast<char*>(&options), sizeof options);
   constexpr uint64_t kAllFlags =
       FF_TASK_QUEUE_KEEP_IDLE_CLONES | FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
-      task_protocol::kAwaitConfirmationFlag | task_protocol::kResetIfAbandonedFlag;
+      task_protocol::kAwaitConfirmationFlag | task_protocol::kResetIfAbandonedFlag |
+      task_protocol::kWaitForStoreFlag;
   if ((options.flags & ~kAllFlags) != 0) {
     return MakeGuestError(EINVAL, absl::StrFormat("flags=%#x has an unknown bit", options.flags));
   }

@@ -63,6 +63,7 @@ void SendRequest(Request request, const std::string& key, int attached_fd = -1) 
 }  // namespace
 
 void StartCleanupProcess() {
+  if (connection_fd >= 0) return;
   absl::StatusOr<SocketPair> sockets = CreateSocketPair(SOCK_SEQPACKET);
   const pid_t pid = sockets.ok() ? fork() : -1;
   if (pid < 0) return;

@@ -7,7 +7,7 @@
 
 namespace flockfork {
 
-// The calling process must have one thread. After a failure, the files only stay.
+// The calling process must have one thread at the first call. After a failure, the files only stay.
 void StartCleanupProcess();
 
 // Has the entry that is now at `path` deleted recursively, unless another has replaced it by then.

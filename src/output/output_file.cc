@@ -34,7 +34,16 @@ UniqueFd OpenStream(const std::filesystem::path& real_path) {
   return {};
 }
 
+std::function<void(const std::string&)>& GetTemporaryFileObserver() {
+  static auto* const observe = new std::function<void(const std::string&)>([](const auto&) {});
+  return *observe;
+}
+
 }  // namespace
+
+void SetTemporaryFileObserver(std::function<void(const std::string&)> observe) {
+  GetTemporaryFileObserver() = std::move(observe);
+}
 
 absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allows_gzip) {
   return OpenDestination(path, OutputFormatCheck::Create(path, allows_gzip));
@@ -84,6 +93,7 @@ absl::StatusOr<OutputFile> OutputFile::CreateTemporary(const std::string& path,
                           real_path.parent_path().string());
   }
   ScheduleCleanup(temporary_path);
+  GetTemporaryFileObserver()(temporary_path);
   OutputFile file(real_path, temporary_path, std::move(fd), std::move(format_check));
   file.given_path_ = path;
   file.has_private_mode_ = mode != DEFFILEMODE;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,9 @@
 #include "results/chunk_codec.h"
 
 namespace flockfork {
+
+// Makes OutputFile pass the path of each new temporary file to `observe`. Not thread-safe.
+void SetTemporaryFileObserver(std::function<void(const std::string&)> observe);
 
 // The destination of the merged output. A regular file is written under a temporary name and gets
 // its real name in Commit. An open descriptor, a FIFO or a device is written directly.

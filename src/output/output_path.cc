@@ -84,7 +84,14 @@ int ApplyInChild(const Replacement& replacement) {
   return error_number;
 }
 
+std::string& GetTemporaryNameTag() {
+  static auto* const tag = new std::string;
+  return *tag;
+}
+
 }  // namespace
+
+void SetTemporaryNameTag(const std::string& tag) { GetTemporaryNameTag() = tag; }
 
 absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::path& path) {
   std::error_code error;
@@ -103,7 +110,8 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 }
 
 std::string GenerateHiddenName() {
-  return absl::StrFormat(".flockfork-map-%016x", GenerateRandom<uint64_t>());
+  return absl::StrFormat("%s%s%016x", kTemporaryNamePrefix, GetTemporaryNameTag(),
+                         GenerateRandom<uint64_t>());
 }
 
 bool IsDescriptorLink(const std::filesystem::path& path) {

@@ -16,6 +16,11 @@ absl::StatusOr<std::filesystem::path> ResolveOutputPath(const std::filesystem::p
 // Returns a random name for a temporary file or directory.
 std::string GenerateHiddenName();
 
+inline constexpr char kTemporaryNamePrefix[] = ".flockfork-map-";
+
+// Makes `tag` follow that prefix in this process's temporary names. Not thread-safe.
+void SetTemporaryNameTag(const std::string& tag);
+
 // Returns whether the canonical `path` has the form /proc/PID/fd/N.
 bool IsDescriptorLink(const std::filesystem::path& path);
 

@@ -30,6 +30,8 @@ inline constexpr uint32_t kAwaitConfirmationFlag = 1U << 30;
 // Likewise. If the janitor ends the queue's last fork, calls return -ECONNRESET instead of
 // -EHOSTDOWN, so that the owner forks again.
 inline constexpr uint32_t kResetIfAbandonedFlag = 1U << 29;
+// A queue without clones waits for etcd without a time limit.
+inline constexpr uint32_t kWaitForStoreFlag = 1U << 27;
 
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which

@@ -58,7 +58,7 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
     if (!state.ok()) return false;
     if (IsLaunching(state->record)) WatchQueuedFork(*state);
     if (MayRunClones(*state)) return true;
-    const bool is_abandoned = state->record.kill_cause() == proto::ForkRecord::ABANDONED;
+    const bool is_abandoned = state->record.kill_cause() != proto::ForkRecord::KILL_REQUEST;
     failure = is_abandoned && resets_if_abandoned_
                   ? MakeGuestError(ECONNRESET, "every host of the fork was lost")
                   : DescribeEnd(*state);

@@ -213,7 +213,7 @@ def test_failed_job_leaves_no_files(shared_pool, tmp_path, options, statement, e
     job = create_job(tmp_path, statement)
     result = job.run_map(shared_pool, *options, "--allow-split-dependence", check=False)
     assert result.returncode == 1 and expected_text in result.stderr
-    assert [path.name for path in tmp_path.iterdir()] == ["reads1"]
+    assert {path.name for path in tmp_path.iterdir()} == {"reads1", "report.json"}
 
 
 def test_directory_must_be_new_or_empty(shared_pool, tmp_path):

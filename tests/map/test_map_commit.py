@@ -33,7 +33,7 @@ def test_file_that_a_rename_cannot_replace_is_refused_at_the_start(shared_pool, 
     result = job.run_map(shared_pool, check=False)
     assert result.returncode == 1 and "further hard links; remove it first" in result.stderr
     assert (tmp_path / name).read_text() == "earlier"
-    assert set(os.listdir(tmp_path)) == {name, "link", "reads1"}
+    assert set(os.listdir(tmp_path)) == {name, "link", "reads1", "report.json"}
 
 
 @pytest.mark.parametrize("exit_status", [0, 1])

@@ -16,10 +16,12 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, get_guest_path
+from jobs.job_site import HOST_SETTINGS, open_job_site
+from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path
 
 from promises import clocks, resources
 from promises.client import Client, stage_installation, stage_workload
+from promises.cohort import Cohort
 from promises.fault_log import ANY_HOST, EXTERNAL_KIND
 from promises.history import History
 from promises.load import run_load
@@ -88,6 +90,22 @@ def run_local(arguments: argparse.Namespace) -> int:
                         break
                 print_coverage(coverage)
     return violation_count
+
+
+def run_cohort(arguments: argparse.Namespace) -> int:
+    """Start a local pool, and check detached jobs under faults of one host at a time."""
+    arguments.history.mkdir(parents=True)
+    pool = LocalPool(arguments.history)
+    try:
+        pool.start_pool(arguments.hosts, settings=HOST_SETTINGS)
+        with open_job_site(pool) as site:
+            cohort = Cohort(site, arguments.seed, arguments.jobs, arguments.seconds)
+            violations = cohort.find_violations(arguments.faults)
+    finally:
+        pool.stop_pool()
+    print_coverage(cohort.coverage)
+    print(*violations, f"{len(violations)} violations", sep="\n")
+    return len(violations)
 
 
 def create_client(arguments: argparse.Namespace, staging_directory: Path) -> Client:
@@ -214,6 +232,12 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", default=str(int(time.time())), help="of jobs and faults")
         command.add_argument("--jobs", type=int, default=LocalOptions.job_count, help="at a time")
         command.add_argument("--seconds", type=float, default=30, help="duration of one episode")
+    cohort = add_command("cohort", run_cohort)
+    cohort.add_argument("--seed", default=str(int(time.time())), help="of sizes and faults")
+    cohort.add_argument("--hosts", type=int, default=6, help="pool size")
+    cohort.add_argument("--jobs", type=int, default=128, help="in all")
+    cohort.add_argument("--seconds", type=float, default=60, help="work of the largest job")
+    cohort.add_argument("--faults", type=int, default=17, help="including the power cut")
     job = add_command("job", run_single_job)
     job.add_argument("--slow-seconds", type=float, default=0, help="duration of the slow reads")
     job.add_argument("--forks", type=int, default=1, help="repetitions of the fork")
@@ -240,7 +264,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Takes the pool down, too.
     arguments = parse_arguments()
     arguments.history = arguments.history.resolve()
-    if arguments.command in ("local", "check", "clock-server"):
+    if arguments.command in ("local", "cohort", "check", "clock-server"):
         return 1 if arguments.handler(arguments) else 0
     with tempfile.TemporaryDirectory(prefix="promises-") as directory:
         arguments.handler(arguments, create_client(arguments, Path(directory)))

@@ -3,8 +3,10 @@
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
 #include "map/job/independence_check.h"
+#include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
+#include "map/job/option_names.h"
 #include "map/job/sample_tasks.h"
 #include "output/output_path.h"
 #include "storage/url.h"
@@ -16,6 +18,14 @@ namespace {
 constexpr uint64_t kRunningBasesPerClone = 100'000'000;
 constexpr uint64_t kUnwrittenBytesPerClone = uint64_t{64} << 20;
 constexpr uint64_t kRetainedBytesPerClone = uint64_t{2} << 30;
+
+std::vector<std::string> ListLiveHostNames(const AdminClient& client) {
+  std::vector<std::string> names;
+  for (const auto& host : client.ListHosts().value_or(std::vector<proto::HostStatus>())) {
+    if (host.is_up()) names.push_back(host.record().host().name());
+  }
+  return names;
+}
 
 }  // namespace
 
@@ -37,7 +47,11 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
   FF_ASSIGN_OR_RETURN(parent_, create_parent());
   queue_.SetStorage(std::make_unique<JobStorage>(
       options_.data_path, options_.credentials,
-      JobFileClient(guest::GetLocalSocketPath(), JobFileClient::GenerateToken())));
+      JobFileClient(guest::GetLocalSocketPath(), options_.recorder->GetFileToken())));
+  if (options_.recorder->IsDetached()) {
+    queue_.EnableResultLogs(options_.recorder->GetEpoch() > 1 ? ListLiveHostNames(client_)
+                                                              : std::vector<std::string>());
+  }
   state_.UpdateValue(
       [this](JobProgress& progress) { progress.input_count = options_.input_values.size(); });
   return absl::OkStatus();
@@ -47,19 +61,10 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_RETURN_IF_ERROR(input_.OpenLanes());
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
   RecordTime(&JobTimeline::fork_point);
-  if (program_.input_count() != options_.input_values.size()) {
-    return absl::InvalidArgumentError(
-        program_.input_count() == 1
-            ? "the resident parent has one input, {}, but --input is given twice"
-            : "the resident parent has two inputs, {1} and {2}; give --input for each mate");
-  }
-  const bool needs_split_check = !program_.is_split_safe() && !options_.allow_split_dependence;
-  if (needs_split_check && !options_.assumes_independence) {
-    return MakeUnlistedCommandError(program_);
-  }
+  FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
   FF_RETURN_IF_ERROR(StartMerge());
   FF_RETURN_IF_ERROR(ConfigureTasks());
-  return ProgramTraits{needs_split_check, program_.is_resident()};
+  return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident()};
 }
 
 absl::Status CommandJobIo::StartMerge() {
@@ -218,7 +223,9 @@ absl::Status CommandJobIo::CompleteOutput() {
 
 // Replaces no file until all are complete and durable.
 absl::Status CommandJobIo::RenameFiles() {
-  if (IsUrl(options_.report_path)) {
+  // The output's commit must be a detached job's last step.
+  if (IsUrl(options_.report_path) ||
+      (!options_.report_path.empty() && options_.recorder->IsDetached())) {
     FF_RETURN_IF_ERROR(WriteWholeOutput(options_.report_path, state_.ReadValue(FormatJobReport),
                                         queue_.GetStorage().GetAccess()));
   } else if (!options_.report_path.empty() && !is_report_stream_) {
@@ -227,6 +234,8 @@ absl::Status CommandJobIo::RenameFiles() {
     FF_RETURN_IF_ERROR(report_->PrepareCommit());
   }
   FF_RETURN_IF_ERROR(collection_->CommitFiles());
+  options_.recorder->RecordCommit(state_.ReadValue(CountWrittenReads),
+                                  state_.ReadValue(ComputeJobUsage).cpu_us);
   merged_files_.KeepFiles();
   FF_RETURN_IF_ERROR(output_->CommitOutput(index_));
   queue_.GetStorage().GetLease().DeleteAllFiles();
@@ -234,6 +243,8 @@ absl::Status CommandJobIo::RenameFiles() {
 }
 
 absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
+  const absl::Status error = queue_.WaitForCondition([] { return true; });
+  options_.recorder->RecordFailure(UseOptionNames(error));
   if (OutputDriver* const driver = output_driver_) driver->StopOutput();
   output_->DiscardOutput();
   if (report_.has_value()) report_->Discard();

@@ -64,6 +64,14 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
   return CredentialSource::Load(names);
 }
 
+absl::Status CheckReportPath(const MapOptions& options) {
+  const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, ListLanePaths(options),
+                                           "--report would overwrite the input "));
+  return CheckPathsAreDistinct(reports, ListReplacedPaths(options.output_path),
+                               "--report would overwrite the output ");
+}
+
 absl::Status CheckJobPaths(const MapOptions& options) {
   const std::vector<std::string> inputs = ListLanePaths(options);
   for (const std::string& path : inputs) {
@@ -73,11 +81,8 @@ absl::Status CheckJobPaths(const MapOptions& options) {
     }
   }
   const std::vector<std::string> outputs = ListReplacedPaths(options.output_path);
-  const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(outputs, inputs, "--output would overwrite the input "));
-  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, inputs, "--report would overwrite the input "));
-  FF_RETURN_IF_ERROR(
-      CheckPathsAreDistinct(reports, outputs, "--report would overwrite the output "));
+  FF_RETURN_IF_ERROR(CheckReportPath(options));
   if (!IsUrl(options.report_path)) return absl::OkStatus();
   return ProbeDestination(options.report_path, {options.credentials->GetCredentials()}).status();
 }

@@ -17,6 +17,9 @@ std::vector<std::string> ListWrittenPaths(const MapOptions& options);
 // Returns the value for options.credentials.
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options);
 
+// Fails if the report would overwrite another file of the job.
+absl::Status CheckReportPath(const MapOptions& options);
+
 // Fails if an input file is missing, if the output or the report would overwrite a file of the job,
 // or if the report's URL cannot be written.
 absl::Status CheckJobPaths(const MapOptions& options);

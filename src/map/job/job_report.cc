@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "client/job_states.h"
+#include "map/job/job_paths.h"
+#include "storage/destination.h"
+
 namespace flockfork {
 namespace {
 
@@ -76,6 +80,9 @@ std::string FormatJobReport(const JobProgress& progress) {
   getrusage(RUSAGE_SELF, &usage);
   nlohmann::ordered_json report = {
       {"version", kReportVersion},
+      {"job_id", progress.job_id},
+      {"state", "succeeded"},
+      {"failure_reason", ""},
       {"fork_id", progress.fork_id},
       {"clone_count", progress.fork.clone_count},
       {"start_latency_seconds", ToSeconds(progress.fork.start_latency)},
@@ -104,6 +111,34 @@ std::string FormatJobReport(const JobProgress& progress) {
          {"commit_seconds", GetElapsedSeconds(progress.timeline, task.run.finished_unix_us)}});
   }
   return report.dump(2) + "\n";
+}
+
+void FinishFailedJob(const MapOptions& options, const JobProgress& progress,
+                     const absl::Status& error) {
+  JobRecorder& recorder = *options.recorder;
+  if (error.ok() || recorder.IsFinished()) return;
+  recorder.RecordFailure(error);
+  const auto state =
+      absl::IsCancelled(error) ? proto::JobSummary::KILLED : proto::JobSummary::FAILED;
+  const std::string reason(error.message());
+  const uint64_t cpu_us = ComputeJobUsage(progress).cpu_us;
+  // The reader of a stream may never come, or have the partial output.
+  if (!options.report_path.empty() && !IsStreamOutput(options.report_path) &&
+      CheckReportPath(options).ok()) {
+    const nlohmann::ordered_json report = {{"version", kReportVersion},
+                                           {"job_id", recorder.GetJobId()},
+                                           {"state", GetJobStateName(state)},
+                                           {"failure_reason", reason},
+                                           {"fork_id", progress.fork_id},
+                                           {"read_count", CountWrittenReads(progress)},
+                                           {"cpu_seconds", static_cast<double>(cpu_us) / 1e6}};
+    const std::string text =
+        report.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
+    WriteWholeOutput(options.report_path, text + "\n", {options.credentials->GetCredentials()})
+        .IgnoreError();
+  }
+  recorder.RecordUsage(CountWrittenReads(progress), cpu_us);
+  recorder.FinishJob(state, reason);
 }
 
 }  // namespace flockfork

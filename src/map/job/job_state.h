@@ -53,6 +53,7 @@ struct ForkProgress {
 struct JobProgress {
   absl::Status error;
   size_t input_count = 0;
+  std::string job_id;
   std::string fork_id;
   ForkProgress fork;
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.

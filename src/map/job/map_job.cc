@@ -9,9 +9,11 @@
 #include <iostream>
 #include <thread>
 
-#include "genomics/lanes/lane_paths.h"
+#include "client/job_states.h"
 #include "map/job/command_job_io.h"
+#include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
+#include "map/job/job_report.h"
 #include "map/job/option_names.h"
 #include "map/job/progress_display.h"
 #include "map/resource_failure.h"
@@ -47,12 +49,18 @@ class MapJob {
 
   absl::StatusOr<int> RunJob(const ParentFactory& create_parent) {
     BlockStopSignals();
+    state_.UpdateValue(
+        [this](JobProgress& progress) { progress.job_id = options_.recorder->GetJobId(); });
     driver_.FailJob(io_.StartJob(create_parent));
     std::thread(&MapJob::WatchSignals, this).detach();
+    options_.recorder->StartMonitor(
+        [this] { driver_.FailJob(absl::CancelledError(kJobKillReason)); });
+    std::thread(&MapJob::RecordForks, this).detach();
     std::thread display(&MapJob::DisplayProgress, this);
     const absl::Status status = AddLogAdvice(UseOptionNames(driver_.RunUntilFinal()));
     exit_status_.set_value(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
     state_.UpdateValue([](JobProgress& progress) { progress.is_final = true; });
+    RecordOutcome(status);
     display.join();
     if (status.ok()) std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
     if (signal_number_ != 0 && !status.ok()) {
@@ -66,8 +74,10 @@ class MapJob {
  private:
   void WatchSignals() {
     signal_number_ = WaitForStopSignal();
-    driver_.FailJob(
-        absl::CancelledError(absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number_))));
+    const std::string reason = absl::StrCat("interrupted by SIG", sigabbrev_np(signal_number_));
+    // A detached job's host is shutting down.
+    driver_.FailJob(options_.recorder->IsDetached() ? absl::UnavailableError(reason)
+                                                    : absl::CancelledError(reason));
     const bool has_succeeded = exit_status_.get_future().get() == EXIT_SUCCESS;
     std::this_thread::sleep_for(kMessageTimeout);  // Standard error can be blocked.
     _exit(has_succeeded ? EXIT_SUCCESS : kSignalExitStatusBase + signal_number_);
@@ -79,6 +89,27 @@ class MapJob {
                 .value_or(true)) {
       display.ShowProgress(state_);
     }
+  }
+
+  void RecordForks() {
+    const auto describe_fork = [](const JobProgress& progress) {
+      return std::pair(progress.fork_id, progress.fork.clone_count > 0);
+    };
+    std::pair<std::string, bool> fork;
+    while (state_.WaitUntil([&](const auto& progress) { return describe_fork(progress) != fork; })
+               .ok()) {
+      fork = state_.ReadValue(describe_fork);
+      options_.recorder->RecordProgress(fork.first, /*has_clones=*/fork.second);
+    }
+  }
+
+  void RecordOutcome(const absl::Status& status) {
+    const JobProgress progress = state_.ReadValue([](const JobProgress& value) { return value; });
+    if (!status.ok()) return FinishFailedJob(options_, progress, status);
+    JobRecorder& recorder = *options_.recorder;
+    recorder.RecordUsage(CountWrittenReads(progress), ComputeJobUsage(progress).cpu_us);
+    recorder.RecordProgress(progress.fork_id, /*has_clones=*/true);
+    recorder.FinishJob(proto::JobSummary::SUCCEEDED, FormatSummary(progress));
   }
 
   absl::Status AddLogAdvice(const absl::Status& status) const {
@@ -106,15 +137,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
   StartCleanupProcess();
   InstallResourceFailureHandlers();
-  const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
-  FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
-                      ParseReadGroups(options.read_group_values, lane_count));
-  const OutputFormat format = SelectOutputFormat(options.output_path);
-  if (options.is_sorted && format != EncodingRequest::BAM) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
-  }
-  OutputEncoding encoding(format, std::move(read_groups), options.header_line_count);
+  FF_ASSIGN_OR_RETURN(OutputEncoding encoding, SelectJobEncoding(options));
   const auto collection = std::make_shared<CollectionDirectory>();  // It can contain the output.
   if (options.collection_path.has_value()) {
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));
@@ -122,7 +145,9 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   absl::Cleanup discard_collection = [&collection] { collection->DiscardFiles(); };
   FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
   auto output = std::make_unique<OutputSink>(
-      options.output_path, DestinationOptions{.has_index = options.is_sorted}, options.credentials);
+      options.output_path,
+      DestinationOptions{options.recorder->GetEpoch(), /*has_index=*/options.is_sorted},
+      options.credentials, std::bind_front(&JobRecorder::RecordDestination, options.recorder));
   FF_RETURN_IF_ERROR(output->OpenOutput());
   std::move(discard_collection).Cancel();
   // Never destroyed, since its threads can stay blocked until the process exits.

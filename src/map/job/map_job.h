@@ -8,6 +8,7 @@
 
 #include "client/admin_client.h"
 #include "map/parent/job_parent.h"
+#include "map/record/job_recorder.h"
 #include "storage/credential_source.h"
 #include "storage/data_path.h"
 
@@ -29,6 +30,7 @@ struct MapOptions {
   std::string clone_hosts;
   DataPath data_path = DataPath::kAuto;
   std::shared_ptr<CredentialSource> credentials = std::make_shared<CredentialSource>();
+  JobRecorder* recorder = nullptr;  // RunMapJob needs it.
 };
 
 // Is called while the process still has one thread.

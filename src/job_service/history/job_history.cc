@@ -1,0 +1,352 @@
+#include "job_service/history/job_history.h"
+
+#include <spdlog/spdlog.h>
+#include <zstd.h>
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "cluster/placement/placement.h"
+#include "protocol/job_id.h"
+
+namespace flockfork {
+namespace {
+
+constexpr char kSegmentNamePrefix[] = "history-";
+constexpr char kSummariesSuffix[] = ".summaries";
+constexpr char kLogsSuffix[] = ".logs";
+constexpr size_t kConcurrentReadCount = 8;
+constexpr int kRecordsPerPage = 500;
+
+std::string EncodeList(const proto::JobRecordList& list) {
+  const std::string bytes = list.SerializeAsString();
+  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
+  frame.resize(
+      ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), ZSTD_CLEVEL_DEFAULT));
+  return frame;
+}
+
+absl::StatusOr<proto::JobRecordList> ReadList(const ReplicatedFiles& files,
+                                              const proto::ReplicatedFile& file) {
+  FF_ASSIGN_OR_RETURN(const std::string frame, files.ReadFile(file));
+  std::string bytes(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
+  proto::JobRecordList list;
+  if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) == bytes.size() &&
+      list.ParseFromString(bytes)) {
+    return list;
+  }
+  return absl::DataLossError("cannot decode " + file.name());
+}
+
+uint32_t HashJobKey(const proto::JobSummary& summary) {
+  return static_cast<uint32_t>(HashStably(GetJobKeyIndexKey(summary)));
+}
+
+bool HoldsJobKey(const proto::JobSummary& summary) {
+  return !summary.job_key().empty() && summary.state() == proto::JobSummary::SUCCEEDED;
+}
+
+bool MayContainJob(const proto::HistorySegment& segment, const std::string& job_id) {
+  return segment.min_job_id() <= job_id && job_id <= segment.max_job_id();
+}
+
+proto::HistorySegment DescribeSegment(const proto::JobRecordList& list) {
+  proto::HistorySegment segment;
+  segment.set_min_job_id(list.records(0).summary().job_id());
+  for (const proto::JobRecord& record : list.records()) {
+    const proto::JobSummary& summary = record.summary();
+    if (summary.job_id() < segment.min_job_id()) segment.set_min_job_id(summary.job_id());
+    if (summary.job_id() > segment.max_job_id()) segment.set_max_job_id(summary.job_id());
+    segment.set_max_finished_unix_us(
+        std::max(segment.max_finished_unix_us(), summary.finished_unix_us()));
+    (*segment.mutable_state_masks())[GetJobOwner(summary.job_id())] |=
+        GetJobStateBit(summary.state());
+    if (HoldsJobKey(summary)) segment.add_key_hashes(HashJobKey(summary));
+  }
+  segment.set_name(absl::StrFormat("%s%013x-%08x", kSegmentNamePrefix,
+                                   segment.max_finished_unix_us(), GenerateRandom<uint32_t>()));
+  return segment;
+}
+
+// Repeats `operation` while it returns Aborted, which means that the history has changed.
+absl::Status RetryAfterConflicts(absl::FunctionRef<absl::Status()> operation) {
+  for (const TimePoint deadline = GetEtcdDeadline(); Clock::now() < deadline;) {
+    if (absl::Status status = operation(); !absl::IsAborted(status)) return status;
+  }
+  return absl::UnavailableError("the history of jobs keeps changing; repeat the command");
+}
+
+}  // namespace
+
+bool JobFilter::Matches(const proto::JobSummary& summary) const {
+  return (state_mask & GetJobStateBit(summary.state())) != 0 &&
+         (!owner_uid.has_value() || owner_uid == GetJobOwner(summary.job_id())) &&
+         (container_id.empty() || container_id == summary.container_id());
+}
+
+absl::StatusOr<JobHistory::SegmentList> JobHistory::ListSegments() const {
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue version,
+                      JobStore(context_.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(auto segments, ReadAllRecords<proto::HistorySegment>(
+                                         context_.etcd, kHistorySegmentPrefix, GetEtcdDeadline()));
+  std::ranges::reverse(segments);
+  return SegmentList{std::move(segments), version.mod_revision()};
+}
+
+absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(
+    const proto::HistorySegment& segment) const {
+  const auto read_list = [&](const char* suffix) -> absl::StatusOr<proto::JobRecordList> {
+    const absl::StatusOr<proto::ReplicatedFile> file = files_.FindFile(segment.name() + suffix);
+    if (absl::IsNotFound(file.status())) return absl::AbortedError(file.status().message());
+    FF_RETURN_IF_ERROR(file.status());
+    absl::StatusOr<proto::JobRecordList> list = ReadList(files_, *file);
+    return absl::IsDataLoss(list.status()) ? proto::JobRecordList() : std::move(list);
+  };
+  FF_ASSIGN_OR_RETURN(proto::JobRecordList list, read_list(kSummariesSuffix));
+  FF_ASSIGN_OR_RETURN(const proto::JobRecordList logs, read_list(kLogsSuffix));
+  for (int index = 0; index < std::min(list.records_size(), logs.records_size()); ++index) {
+    list.mutable_records(index)->set_log_tail(logs.records(index).log_tail());
+  }
+  return list;
+}
+
+absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
+    const proto::JobSummary& pattern) const {
+  const auto is_match = [&](const proto::JobRecord& record) {
+    return record.summary().job_id() == pattern.job_id() ||
+           (HoldsJobKey(record.summary()) &&
+            GetJobKeyIndexKey(record.summary()) == GetJobKeyIndexKey(pattern));
+  };
+  const uint32_t key_hash = HashJobKey(pattern);
+  std::optional<proto::JobRecord> result;
+  FF_RETURN_IF_ERROR(RetryAfterConflicts([&]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const SegmentList history, ListSegments());
+    for (const proto::HistorySegment& segment : history.segments) {
+      if (!MayContainJob(segment, pattern.job_id()) &&
+          std::ranges::count(segment.key_hashes(), key_hash) == 0) {
+        continue;
+      }
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
+      const auto record = std::ranges::find_if(list.records(), is_match);
+      if (record == list.records().end()) continue;
+      result = *record;
+      break;
+    }
+    return absl::OkStatus();
+  }));
+  return result;
+}
+
+absl::StatusOr<proto::JobRecord> JobHistory::FindJob(const std::string& job_id) const {
+  FF_ASSIGN_OR_RETURN(StoredJob job, JobStore(context_.etcd).ReadJob(job_id, GetEtcdDeadline()));
+  if (job.revision != 0) return std::move(job.record);
+  proto::JobSummary pattern;
+  pattern.set_job_id(job_id);
+  FF_ASSIGN_OR_RETURN(std::optional<proto::JobRecord> record, FindArchivedJob(pattern));
+  if (!record.has_value()) return MakeJobNotFoundError(job_id);
+  return *std::move(record);
+}
+
+absl::StatusOr<std::optional<proto::JobSummary>> JobHistory::FindEarlierSubmission(
+    const proto::JobSummary& summary) const {
+  JobStore store(context_.etcd);
+  FF_ASSIGN_OR_RETURN(StoredJob job, store.ReadJob(summary.job_id(), GetEtcdDeadline()));
+  if (job.revision == 0 && !summary.job_key().empty()) {
+    FF_ASSIGN_OR_RETURN(const etcd::KeyValue entry,
+                        store.ReadKey(GetJobKeyIndexKey(summary), GetEtcdDeadline()));
+    FF_ASSIGN_OR_RETURN(job, store.ReadJob(entry.value(), GetEtcdDeadline()));
+  }
+  if (job.revision != 0) return job.record.summary();
+  FF_ASSIGN_OR_RETURN(const std::optional<proto::JobRecord> record, FindArchivedJob(summary));
+  return record.has_value() ? std::optional(record->summary()) : std::nullopt;
+}
+
+// A record only moves in the order of these reads, so none is missed.
+absl::Status JobHistory::ListJobs(const JobFilter& filter, const SummaryConsumer& consume) const {
+  const bool includes_final_jobs =
+      filter.state_mask >= GetJobStateBit(proto::JobSummary::SUCCEEDED);
+  for (const char* prefix : {kJobRecordPrefix, kFinishedJobPrefix}) {
+    etcd::RangeRequest request = MakePrefixRead(prefix);
+    request.set_limit(kRecordsPerPage);
+    for (bool has_more = true; has_more;) {
+      FF_ASSIGN_OR_RETURN(const auto page, context_.etcd.ReadRange(request, GetEtcdDeadline()));
+      proto::JobReply reply;
+      for (const etcd::KeyValue& entry : page.entries()) {
+        FF_ASSIGN_OR_RETURN(auto record, DecodeRecord<proto::JobRecord>(entry));
+        if (filter.Matches(record.summary())) reply.add_summaries()->Swap(record.mutable_summary());
+        request.set_key(entry.key() + '\0');
+      }
+      FF_RETURN_IF_ERROR(consume(reply));
+      has_more = page.has_more();
+    }
+    if (!includes_final_jobs) return absl::OkStatus();
+  }
+  return RetryAfterConflicts([&] { return ListArchivedJobs(filter, consume); });
+}
+
+absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
+                                          const SummaryConsumer& consume) const {
+  FF_ASSIGN_OR_RETURN(SegmentList history, ListSegments());
+  std::erase_if(history.segments, [&](const proto::HistorySegment& segment) {
+    return std::none_of(segment.state_masks().begin(), segment.state_masks().end(),
+                        [&](const auto& mask) {
+                          return filter.owner_uid.value_or(mask.first) == mask.first &&
+                                 (mask.second & filter.state_mask) != 0;
+                        });
+  });
+  if (history.segments.empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const auto files, files_.ListFiles(kSegmentNamePrefix));
+  const auto read_summaries = [&](const std::string& name, proto::JobReply& reply) {
+    const auto file = files.find(name);
+    if (file == files.end()) return absl::AbortedError(name + " has been replaced");
+    absl::StatusOr<proto::JobRecordList> list = ReadList(files_, file->second);
+    if (absl::IsDataLoss(list.status())) {
+      if (!files_.FindFile(name).ok()) return absl::AbortedError(name + " has been replaced");
+      spdlog::error("a part of the history of jobs is lost: {}", list.status().ToString());
+      return absl::OkStatus();
+    }
+    FF_RETURN_IF_ERROR(list.status());
+    for (proto::JobRecord& record : *list->mutable_records()) {
+      if (filter.Matches(record.summary())) reply.add_summaries()->Swap(record.mutable_summary());
+    }
+    return absl::OkStatus();
+  };
+  absl::Mutex mutex;  // Guards `status` and the calls of `consume`.
+  absl::Status status;
+  std::atomic<bool> has_failed = false;
+  RunInParallel(history.segments.size(), kConcurrentReadCount, [&](size_t index) {
+    if (has_failed) return;
+    proto::JobReply reply;
+    const absl::Status read_status =
+        read_summaries(history.segments[index].name() + kSummariesSuffix, reply);
+    const absl::MutexLock lock(&mutex);
+    status.Update(read_status.ok() ? consume(reply) : read_status);
+    has_failed = !status.ok();
+  });
+  return status;
+}
+
+absl::Status JobHistory::ReplaceSegment(const proto::HistorySegment* previous,
+                                        proto::JobRecordList records, int64_t version) const {
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(kHistoryVersionKey, version);
+  *request.add_on_success() = MakePut(kHistoryVersionKey, "");
+  std::vector<proto::ReplicatedFile> obsolete_files;
+  if (previous != nullptr) {
+    *request.add_on_success() = MakeDelete(kHistorySegmentPrefix + previous->name());
+    *request.add_on_success() = MakePrefixDelete(kReplicatedFilePrefix + previous->name());
+    FF_ASSIGN_OR_RETURN(const auto files, files_.ListFiles(previous->name()));
+    for (const auto& [name, file] : files) obsolete_files.push_back(file);
+  }
+  if (!records.records().empty()) {
+    const proto::HistorySegment segment = DescribeSegment(records);
+    proto::JobRecordList logs;
+    for (proto::JobRecord& record : *records.mutable_records()) {
+      logs.add_records()->mutable_log_tail()->swap(*record.mutable_log_tail());
+    }
+    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
+                        files_.WriteFile(segment.name() + kLogsSuffix, EncodeList(logs)));
+    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
+                        files_.WriteFile(segment.name() + kSummariesSuffix, EncodeList(records)));
+    *request.add_on_success() = MakeRecordPut(kHistorySegmentPrefix + segment.name(), segment);
+  }
+  FF_ASSIGN_OR_RETURN(const auto result, context_.etcd.RunTransaction(request, GetEtcdDeadline()));
+  if (!result.response.succeeded()) return absl::AbortedError("the history of jobs has changed");
+  for (const proto::ReplicatedFile& file : obsolete_files) files_.DeleteReplicas(file);
+  return absl::OkStatus();
+}
+
+absl::Status JobHistory::DeleteFinalRecord(const etcd::KeyValue& entry, bool is_archived) const {
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(entry.key(), entry.mod_revision());
+  *request.add_on_success() = MakeDelete(entry.key());
+  if (const auto record = DecodeRecord<proto::JobRecord>(entry);
+      record.ok() && HoldsJobKey(record->summary())) {
+    *request.add_on_success() = MakeDelete(GetJobKeyIndexKey(record->summary()));
+  }
+  // This excludes a segment that is being made of the record.
+  if (!is_archived) *request.add_on_success() = MakePut(kHistoryVersionKey, "");
+  return context_.etcd.RunTransaction(request, GetEtcdDeadline()).status();
+}
+
+absl::Status JobHistory::RemoveJob(const std::string& job_id) const {
+  FF_ASSIGN_OR_RETURN(
+      const etcd::KeyValue entry,
+      JobStore(context_.etcd).ReadKey(kFinishedJobPrefix + job_id, GetEtcdDeadline()));
+  if (entry.mod_revision() != 0) {
+    FF_RETURN_IF_ERROR(DeleteFinalRecord(entry, /*is_archived=*/false));
+  }
+  return RetryAfterConflicts([&]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const SegmentList history, ListSegments());
+    for (const proto::HistorySegment& segment : history.segments) {
+      if (!MayContainJob(segment, job_id)) continue;
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
+      proto::JobRecordList remaining;
+      for (const proto::JobRecord& record : list.records()) {
+        if (record.summary().job_id() != job_id) *remaining.add_records() = record;
+      }
+      if (remaining.records_size() == list.records_size()) continue;
+      FF_RETURN_IF_ERROR(ReplaceSegment(&segment, std::move(remaining), history.version));
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<bool> JobHistory::ArchiveRecords(int64_t expiry_unix_us) const {
+  etcd::RangeRequest request = MakePrefixRead(kFinishedJobPrefix);
+  request.set_limit(1);
+  FF_ASSIGN_OR_RETURN(const auto oldest, context_.etcd.ReadRange(request, GetEtcdDeadline()));
+  if (oldest.entries().empty()) return false;
+  if (const auto record = DecodeRecord<proto::JobRecord>(oldest.entries(0));
+      record.ok() && record->summary().finished_unix_us() < expiry_unix_us) {
+    FF_RETURN_IF_ERROR(DeleteFinalRecord(oldest.entries(0), /*is_archived=*/false));
+    return true;
+  }
+  if (oldest.count() < limits_.segment_job_count) return false;
+
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue version,
+                      JobStore(context_.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
+  request.set_limit(limits_.segment_job_count);
+  FF_ASSIGN_OR_RETURN(const auto range, context_.etcd.ReadRange(request, GetEtcdDeadline()));
+  proto::JobRecordList list;
+  for (const etcd::KeyValue& entry : range.entries()) {
+    FF_ASSIGN_OR_RETURN(*list.add_records(), DecodeRecord<proto::JobRecord>(entry));
+  }
+  FF_RETURN_IF_ERROR(ReplaceSegment(nullptr, std::move(list), version.mod_revision()));
+  std::vector<absl::Status> statuses(range.entries_size());
+  RunInParallel(statuses.size(), kConcurrentReadCount, [&](size_t index) {
+    statuses[index] =
+        DeleteFinalRecord(range.entries(static_cast<int>(index)), /*is_archived=*/true);
+  });
+  for (const absl::Status& status : statuses) FF_RETURN_IF_ERROR(status);
+  return true;
+}
+
+absl::StatusOr<bool> JobHistory::DeleteOldestSegment(int64_t expiry_unix_us) const {
+  etcd::RangeRequest request = MakePrefixRead(kHistorySegmentPrefix);
+  request.set_limit(1);
+  FF_ASSIGN_OR_RETURN(const auto oldest, context_.etcd.ReadRange(request, GetEtcdDeadline()));
+  if (oldest.entries().empty()) return false;
+  FF_ASSIGN_OR_RETURN(const auto segment, DecodeRecord<proto::HistorySegment>(oldest.entries(0)));
+  if (oldest.count() <= limits_.max_segment_count &&
+      segment.max_finished_unix_us() >= expiry_unix_us) {
+    return false;
+  }
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue version,
+                      JobStore(context_.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
+  FF_RETURN_IF_ERROR(ReplaceSegment(&segment, {}, version.mod_revision()));
+  return true;
+}
+
+absl::Status JobHistory::CompactRecords(int64_t now_unix_us,
+                                        const std::stop_token& stop_token) const {
+  const int64_t expiry_unix_us = now_unix_us - ToMicroseconds(limits_.max_age);
+  for (const auto run_step : {&JobHistory::ArchiveRecords, &JobHistory::DeleteOldestSegment}) {
+    for (bool has_changed = true; has_changed && !stop_token.stop_requested();) {
+      FF_ASSIGN_OR_RETURN(has_changed, (this->*run_step)(expiry_unix_us));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

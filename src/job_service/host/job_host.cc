@@ -1,0 +1,138 @@
+#include "job_service/host/job_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/thread_start.h"
+#include "job_service/records/job_fork.h"
+#include "rpc/status.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kAuditInterval = 20s;
+// Covers the return of both hosts of a spec after a power loss.
+constexpr Duration kSpecReadTimeout = 150s;
+constexpr Duration kSpecRetryInterval = 250ms;
+
+}  // namespace
+
+absl::Status MakeSlurmRefusal() {
+  return absl::FailedPreconditionError(
+      "with slurm.require_allocation, a job cannot outlive its allocation; omit --detach, and "
+      "submit the command with sbatch");
+}
+
+JobHost::JobHost(HostContext context, JobHostOptions options)
+    : context_(std::move(context)), options_(std::move(options)) {}
+
+std::shared_ptr<ControllerSession> JobHost::OpenSession(const SessionKey& key) {
+  const absl::MutexLock lock(&mutex_);
+  const auto [entry, is_new] = sessions_.try_emplace(key, context_, key.first);
+  if (!is_new) return nullptr;
+  return {&entry->second, [this, key](const ControllerSession* /*session*/) {
+            const absl::MutexLock erase_lock(&mutex_);
+            sessions_.erase(key);
+          }};
+}
+
+absl::Status JobHost::ServeSubmitter(int socket_fd, const proto::JobRecord& record) {
+  const auto session = OpenSession({record.summary().job_id(), 0});
+  if (session == nullptr) return absl::AlreadyExistsError("the job has another connection");
+  session->ServeSubmitter(socket_fd, record, [this] { scheduler_.WakeScheduler(); });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<proto::JobSpec> JobHost::ReadSpec(const proto::JobRecord& record,
+                                                 proto::ReplicatedFile& secret_file) const {
+  const std::string& job_id = record.summary().job_id();
+  proto::JobSpec spec;
+  if (!record.summary().is_detached()) return spec;
+  if (!record.has_secret_spec()) return JobStore(context_.etcd).ReadSpec(job_id, GetEtcdDeadline());
+  const ReplicatedFiles files(context_);
+  FF_ASSIGN_OR_RETURN(secret_file, files.FindFile(GetSecretSpecName(job_id)));
+  FF_ASSIGN_OR_RETURN(const std::string content, files.ReadFile(secret_file));
+  if (!spec.ParseFromString(content)) return absl::DataLossError("the job's spec is malformed");
+  return spec;
+}
+
+void JobHost::RunController(ControllerSession& session, int64_t revision) const {
+  const absl::StatusOr<proto::JobRecord> record = session.ClaimEpoch(revision);
+  if (!record.ok()) return;
+  spdlog::info("job_id={} epoch={} starts its controller", record->summary().job_id(),
+               record->epoch());
+  const bool is_killed = record->ending_state() == proto::JobSummary::KILLED;
+  KillJobFork(context_.etcd, record->summary(),
+              is_killed ? proto::ForkRecord::KILL_REQUEST : proto::ForkRecord::ABANDONED)
+      .IgnoreError();
+
+  proto::ReplicatedFile secret_file;
+  const auto run_process = [&]() -> absl::Status {
+    absl::StatusOr<proto::JobSpec> spec;
+    for (const TimePoint deadline = Clock::now() + kSpecReadTimeout;
+         absl::IsUnavailable((spec = ReadSpec(*record, secret_file)).status()) &&
+         Clock::now() < deadline;) {
+      std::this_thread::sleep_for(kSpecRetryInterval);
+    }
+    proto::ControllerOrder order;
+    *order.mutable_record() = *record;
+    FF_ASSIGN_OR_RETURN(*order.mutable_spec(), std::move(spec));
+    FF_ASSIGN_OR_RETURN(const auto process,
+                        ControllerProcess::Start(options_.guest_socket_path, order));
+    session.ServeProcess(*process);
+    return absl::OkStatus();
+  };
+  if (const absl::Status status = run_process(); !status.ok()) session.FailEpoch(status);
+  ReplicatedFiles(context_).DeleteReplicasIfUnlisted(secret_file);
+}
+
+grpc::Status JobHost::StartController(grpc::ServerContext* /*call*/,
+                                      const proto::JobReference* request,
+                                      proto::JobHostReply* /*reply*/) {
+  if (options_.requires_slurm_allocation) return ToGrpcStatus(MakeSlurmRefusal());
+  if (!context_.registry.HasLease()) return {grpc::UNAVAILABLE, "the host has no lease"};
+  const auto session = OpenSession({request->job_id(), request->revision()});
+  if (session == nullptr) return grpc::Status::OK;
+  return ToGrpcStatus(TryStartThread([&] {
+    std::thread([this, session, revision = request->revision()] {
+      RunController(*session, revision);
+    }).detach();
+  }));
+}
+
+grpc::Status JobHost::NotifyController(grpc::ServerContext* /*call*/,
+                                       const proto::JobReference* request,
+                                       proto::JobHostReply* reply) {
+  const absl::MutexLock lock(&mutex_);
+  for (auto entry = sessions_.lower_bound({request->job_id(), 0});
+       entry != sessions_.end() && entry->first.first == request->job_id(); ++entry) {
+    entry->second.RequestRead();
+    reply->set_has_controller(true);
+  }
+  return grpc::Status::OK;
+}
+
+grpc::Status JobHost::WakeScheduler(grpc::ServerContext* /*call*/,
+                                    const proto::JobReference* /*request*/,
+                                    proto::JobHostReply* /*reply*/) {
+  scheduler_.WakeScheduler();
+  return grpc::Status::OK;
+}
+
+absl::Status JobHost::RunPoolDuties(const std::stop_token& stop_token) {
+  FF_ASSIGN_OR_RETURN(const bool has_jobs,
+                      JobStore(context_.etcd).HasUnfinishedJobs(GetEtcdDeadline()));
+  if (has_jobs) scheduler_.WakeScheduler();
+  absl::Status status =
+      ReplicatedFiles(context_).RepairFiles(down_times_, Clock::now(), stop_token);
+  status.Update(JobHistory(context_).CompactRecords(GetUnixMicroseconds(), stop_token));
+  return status;
+}
+
+void JobHost::RunHostDuties() {
+  if (Clock::now() >= audit_time_ &&
+      ReplicatedFiles(context_).DeleteUnlistedReplicas(replicas_).ok()) {
+    audit_time_ = Clock::now() + kAuditInterval;
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,71 @@
+#include "job_service/job_submission.h"
+
+#include "job_files/job_file_client.h"
+#include "job_service/host/submitter_check.h"
+#include "protocol/job_id.h"
+#include "store/image_catalog.h"
+#include "store/store_quota.h"
+
+namespace flockfork {
+namespace {
+
+absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
+                                                 const proto::JobRecord& record,
+                                                 const proto::JobSpec& spec) {
+  FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry image,
+                      ImageCatalog(context.etcd).ReadEntry(record.image_id(), GetEtcdDeadline()));
+  if (image.record.owner_uid() != GetJobOwner(record.summary().job_id())) {
+    return MakeImageNotFoundError(record.image_id());
+  }
+  etcd::TxnRequest request;
+  JobStore::AppendCreation(request, record, spec);
+  if (record.has_secret_spec()) {
+    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
+                        ReplicatedFiles(context).WriteFile(
+                            GetSecretSpecName(record.summary().job_id()), EncodeRecord(spec)));
+  }
+  return request;
+}
+
+}  // namespace
+
+absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& caller,
+                                            const proto::JobCall& call, proto::JobRecord record) {
+  const HostContext& context = host.GetContext();
+  if (host.GetOptions().requires_slurm_allocation) return MakeSlurmRefusal();
+  if (!caller.container_id.empty()) return MakeConfinementRefusal("the namespaces of a container");
+  FF_ASSIGN_OR_RETURN(*record.mutable_process_credentials(),
+                      ReadSubmitterCredentials(caller.connection_fd, caller.peer));
+  record.set_image_id(call.image_id());
+  record.set_file_token(JobFileClient::GenerateToken());
+  record.set_has_secret_spec(call.spec().has_storage_credentials());
+
+  for (bool is_checked = false;; is_checked = true) {
+    FF_ASSIGN_OR_RETURN(const etcd::KeyValue history_version,
+                        JobStore(context.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
+    FF_ASSIGN_OR_RETURN(const auto earlier,
+                        JobHistory(context).FindEarlierSubmission(record.summary()));
+    if (earlier.has_value() && earlier->path_digest() != record.summary().path_digest()) {
+      return absl::AlreadyExistsError(absl::StrFormat(
+          "job %s has this --job-key, but other inputs or another output; choose another key, or "
+          "remove that job",
+          earlier->job_id()));
+    }
+    if (earlier.has_value()) return *earlier;
+    if (call.image_id().empty()) return MakeJobNotFoundError(record.summary().job_id());
+
+    if (!is_checked) {
+      FF_RETURN_IF_ERROR(StoreQuota(context.etcd).CheckRoomForFork(GetEtcdDeadline()));
+      FF_RETURN_IF_ERROR(
+          CheckSubmitterDomain(caller.connection_fd, host.GetOptions().guest_socket_path, record));
+    }
+    FF_ASSIGN_OR_RETURN(etcd::TxnRequest request, PrepareCreation(context, record, call.spec()));
+    *request.add_comparisons() =
+        RequireRevision(kHistoryVersionKey, history_version.mod_revision());
+    FF_ASSIGN_OR_RETURN(const auto result, context.etcd.RunTransaction(request, GetEtcdDeadline()));
+    host.GetScheduler().WakeScheduler();
+    if (result.response.succeeded()) return record.summary();
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,39 @@
+// The changes of a job's record. They do no I/O, and JobStore applies each one atomically.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "client/job_states.h"
+#include "proto/job_calls.pb.h"
+
+namespace flockfork {
+
+// Controllers that crash or give up. One that is lost with its host does not count.
+inline constexpr uint32_t kMaxControllerAttempts = 4;
+
+struct StoredJob {
+  const std::string& GetJobId() const { return record.summary().job_id(); }
+  bool IsDetached() const { return record.summary().is_detached(); }
+  bool IsFinal() const { return IsFinalJobState(record.summary().state()); }
+
+  proto::JobRecord record;
+  int64_t revision = 0;         // Of the record. 0 if there is none.
+  bool has_controller = false;  // Ends with the lease of the controller's host.
+};
+
+// Gives the next epoch to a controller on `host_name`. Returns Aborted if the job needs none.
+absl::Status ClaimJob(StoredJob& job, const std::string& host_name);
+
+// Returns Cancelled, and changes nothing, if the controller of `epoch` must stop.
+absl::Status ApplyJobUpdate(StoredJob& job, uint64_t epoch, const proto::JobUpdate& update,
+                            int64_t now_unix_us);
+
+// Stops the controller. The job gets `state` once a new controller has fenced its output.
+void RequestJobEnd(StoredJob& job, proto::JobSummary::State state, const std::string& reason,
+                   int64_t now_unix_us);
+
+// Returns the last lines of `log` that fit kMaxLogTailBytes.
+std::string TruncateLog(const std::string& log);
+
+}  // namespace flockfork

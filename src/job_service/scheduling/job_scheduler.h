@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/placement/capacity.h"
+#include "job_service/records/job_rules.h"
+
+namespace flockfork {
+
+// An attached job has been without its daemon for this long before the pool looks for its `map`.
+inline constexpr Duration kSubmitterLossTimeout = 10s;
+// An action that has changed no record by then is repeated.
+inline constexpr Duration kJobActionTimeout = 2s;
+
+struct JobAction {
+  enum Kind : uint8_t {
+    kStartController,
+    kAbandonFork,  // Of an attached job whose host is lost. If its `map` lives, it forks again.
+    kEndLostJob,
+  };
+
+  Kind kind = kStartController;
+  std::string job_id;
+  int64_t revision = 0;  // The action has no effect on a later record.
+  std::string host_name;
+};
+
+struct PoolSnapshot {
+  std::vector<proto::HostRecord> hosts;  // The live ones.
+  PoolUsage usage;
+  int64_t now_unix_us = 0;
+  bool has_queued_forks = false;
+  // After a stall of etcd, which ends all leases, healthy hosts are about to reclaim their jobs.
+  bool has_recent_stall = false;
+};
+
+// A sans-IO state machine that decides which host starts which controller, and when. Its actions
+// are conditional writes, so a stale view or a second scheduler only wastes time. Not thread-safe.
+class JobScheduler {
+ public:
+  // `record` is not final.
+  void PutJob(proto::JobRecord record, int64_t revision, TimePoint now);
+  // Has no effect on an unknown job.
+  void SetController(const std::string& job_id, bool has_controller, TimePoint now);
+  void RemoveJob(const std::string& job_id) { jobs_.erase(job_id); }
+  bool HasJobs() const { return !jobs_.empty(); }
+  // If false, Poll returns no action.
+  bool HasJobWithoutController() const;
+
+  std::vector<JobAction> Poll(PoolSnapshot pool, TimePoint now);
+  void HandleFailure(const JobAction& action, TimePoint now);
+
+ private:
+  struct Entry {
+    StoredJob job;
+    uid_t owner_uid = 0;
+    size_t demand_hash = 0;
+    TimePoint change_time;
+    TimePoint retry_time;    // Until then, an action is in progress.
+    std::string start_host;  // Of that action.
+    bool has_abandoned_fork = false;
+  };
+  class Pass;
+
+  std::map<std::string, Entry> jobs_;                  // By ID, and so by age.
+  std::map<std::string, TimePoint> host_retry_times_;  // Of the hosts that have failed a start.
+};
+
+}  // namespace flockfork

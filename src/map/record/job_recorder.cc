@@ -1,0 +1,229 @@
+#include "map/record/job_recorder.h"
+
+#include <fcntl.h>
+
+#include <iostream>
+#include <thread>
+
+#include "base/fd_wait.h"
+#include "client/framing.h"
+#include "client/job_client.h"
+#include "job_files/job_file_client.h"
+#include "output/cleanup_process.h"
+#include "output/output_file.h"
+
+namespace flockfork {
+namespace {
+
+using proto::JobUpdate;
+
+constexpr Duration kReconnectInterval = 100ms;
+// How long an attached job waits for its last update. The daemon continues without it.
+constexpr Duration kFinalUpdateTimeout = 1s;
+
+std::string GetSubmitterLockPath(const proto::Destination& destination) {
+  return destination.shared_file().staging_directory().path() + "/submitter";
+}
+
+UniqueFd LockAsSubmitter(const proto::Destination& destination) {
+  UniqueFd fd(
+      open(GetSubmitterLockPath(destination).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  fcntl(fd.Get(), F_OFD_SETLK, &lock);
+  return fd;
+}
+
+}  // namespace
+
+bool IsLockedBySubmitter(const proto::Destination& destination) {
+  const UniqueFd fd(open(GetSubmitterLockPath(destination).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock {};
+  lock.l_type = F_RDLCK;
+  return fcntl(fd.Get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+JobRecorder::JobRecorder(std::string admin_socket_path, proto::JobSummary summary)
+    : admin_socket_path_(std::move(admin_socket_path)),
+      summary_(std::move(summary)),
+      file_token_(JobFileClient::GenerateToken()) {
+  SetTemporaryFileObserver(std::bind_front(&JobRecorder::RecordTemporaryPath, this));
+  const absl::MutexLock lock(&mutex_);
+  update_.set_sequence_number(1);
+  ConnectToPool();
+}
+
+JobRecorder::JobRecorder(UniqueFd socket, const proto::JobRecord& record)
+    : summary_(record.summary()),
+      epoch_(record.epoch()),
+      file_token_(record.file_token()),
+      socket_(std::move(socket)),
+      update_(MakeInitialUpdate(record)) {
+  SetTemporaryFileObserver(std::bind_front(&JobRecorder::RecordTemporaryPath, this));
+}
+
+void JobRecorder::ConnectToPool() {
+  proto::JobCall call;
+  call.set_operation(proto::JobCall::ATTACH);
+  *call.mutable_summary() = summary_;
+  socket_ = StartJobCall(admin_socket_path_, call).value_or(UniqueFd());
+  sent_sequence_number_ = stored_sequence_number_ = 0;
+  SendPendingUpdate();
+}
+
+void JobRecorder::StartMonitor(std::function<void()> on_kill) {
+  const absl::MutexLock lock(&mutex_);
+  on_kill_ = std::move(on_kill);
+  if (!std::exchange(has_monitor_, true)) std::thread(&JobRecorder::ReceiveReplies, this).detach();
+}
+
+void JobRecorder::ReceiveReplies() {
+  while (true) {
+    mutex_.Lock();
+    const int socket_fd = socket_.Get();
+    mutex_.Unlock();
+    proto::JobReply reply;
+    const bool is_open = socket_fd >= 0 && WaitForFdEvents(socket_fd, POLLIN, TimePoint::max()) &&
+                         ReceiveFrame(socket_fd, reply, kMaxJobUpdateBytes, 24h).ok() &&
+                         !reply.is_last();
+    if (IsDetached() && (!is_open || reply.is_killed())) _exit(EXIT_FAILURE);
+    absl::ReleasableMutexLock lock(&mutex_);
+    changed_.NotifyAll();
+    if (is_open) {
+      stored_sequence_number_ = reply.stored_sequence_number();
+      SendPendingUpdate();
+      const std::function<void()> on_kill = reply.is_killed() ? on_kill_ : [] {};
+      lock.Release();
+      on_kill();
+    } else {
+      socket_.Reset();
+      lock.Release();
+      std::this_thread::sleep_for(kReconnectInterval);
+      const absl::MutexLock connect_lock(&mutex_);
+      ConnectToPool();
+    }
+  }
+}
+
+// With one update at a time in flight, a paused daemon cannot block the job.
+void JobRecorder::SendPendingUpdate() {
+  const bool is_urgent = update_.is_final() || update_.artifacts().is_committing();
+  if (!socket_.IsValid() || sent_sequence_number_ == update_.sequence_number() ||
+      (stored_sequence_number_ < sent_sequence_number_ && !is_urgent)) {
+    return;
+  }
+  sent_sequence_number_ = update_.sequence_number();
+  SendFrame(socket_.Get(), update_).IgnoreError();
+}
+
+uint64_t JobRecorder::SendUpdate(Change change) {
+  const absl::MutexLock lock(&mutex_);
+  if (update_.is_final()) return 0;
+  const std::string previous_bytes = update_.SerializeAsString();
+  change(update_);
+  if (update_.SerializeAsString() != previous_bytes) {
+    update_.set_sequence_number(update_.sequence_number() + 1);
+  }
+  SendPendingUpdate();
+  return update_.sequence_number();
+}
+
+void JobRecorder::StoreUpdate(Change change) {
+  const uint64_t sequence_number = SendUpdate(change);
+  if (IsDetached()) WaitUntilStored(sequence_number, TimePoint::max());
+}
+
+void JobRecorder::WaitUntilStored(uint64_t sequence_number, TimePoint deadline) {
+  const absl::MutexLock lock(&mutex_);
+  changed_.WaitUntil(mutex_, deadline, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return stored_sequence_number_ >= sequence_number || !socket_.IsValid();
+  });
+}
+
+std::optional<proto::Destination> JobRecorder::GetDestination() const {
+  const absl::MutexLock lock(&mutex_);
+  proto::Destination destination;
+  destination.ParseFromString(update_.artifacts().destination());
+  return destination.name().empty() ? std::nullopt : std::optional(destination);
+}
+
+void JobRecorder::RecordDestination(const proto::Destination& destination) {
+  if (!IsDetached() && destination.has_shared_file())
+    SetSubmitterLock(LockAsSubmitter(destination));
+  StoreUpdate([&](JobUpdate& update) {
+    update.mutable_artifacts()->set_destination(destination.SerializeAsString());
+  });
+  if (!IsDetached()) return;
+  // A successor deletes it from now on, or finishes its commit.
+  CancelCleanup(destination.has_s3_upload() ? destination.s3_upload().object_id()
+                                            : destination.shared_file().staging_directory().path());
+}
+
+void JobRecorder::SetSubmitterLock(UniqueFd fd) {
+  const absl::MutexLock lock(&mutex_);
+  submitter_lock_ = std::move(fd);
+}
+
+void JobRecorder::RecordCommit(uint64_t read_count, uint64_t cpu_us) {
+  SetSubmitterLock({});  // On NFS, an open file keeps its directory.
+  RecordUsage(read_count, cpu_us);
+  StoreUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_is_committing(true); });
+}
+
+void JobRecorder::RecordFailure(const absl::Status& error) {
+  if (IsDetached() && absl::IsUnavailable(error)) ExitForRetry(error);
+  SetSubmitterLock({});
+  StoreUpdate([&](JobUpdate& update) {
+    update.set_state(proto::JobSummary::FAILED);
+    update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
+  });
+}
+
+void JobRecorder::RecordTemporaryPath(const std::string& path) {
+  StoreUpdate([&](JobUpdate& update) { update.mutable_artifacts()->add_temporary_paths(path); });
+}
+
+void JobRecorder::RecordProgress(const std::string& fork_id, bool has_clones) {
+  SendUpdate([&](JobUpdate& update) {
+    update.set_fork_id(fork_id);
+    if (has_clones && update.started_unix_us() == 0) {
+      update.set_started_unix_us(GetUnixMicroseconds());
+    }
+  });
+}
+
+void JobRecorder::RecordUsage(uint64_t read_count, uint64_t cpu_us) {
+  const absl::MutexLock lock(&mutex_);
+  update_.set_read_count(read_count);
+  update_.set_cpu_us(cpu_us);
+}
+
+void JobRecorder::ExitForRetry(const absl::Status& error) {
+  std::cerr << absl::StrCat("flockfork: ", error.message(), "\n");
+  StoreUpdate([&](JobUpdate& update) {
+    update.set_requests_retry(true);
+    update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
+  });
+  _exit(EXIT_FAILURE);
+}
+
+void JobRecorder::FinishJob(proto::JobSummary::State state, const std::string& message) {
+  const std::string line = absl::StrCat("flockfork: ", message.substr(0, kMaxLogTailBytes), "\n");
+  if (IsDetached()) std::cerr << line;
+  StartMonitor([] {});
+  const uint64_t sequence_number = SendUpdate([&](JobUpdate& update) {
+    update.set_is_final(true);
+    update.set_state(state);
+    update.set_failure_reason(message.substr(0, kMaxLogTailBytes));
+    update.set_log_tail(line);
+  });
+  WaitUntilStored(sequence_number,
+                  IsDetached() ? TimePoint::max() : Clock::now() + kFinalUpdateTimeout);
+}
+
+bool JobRecorder::IsFinished() const {
+  const absl::MutexLock lock(&mutex_);
+  return update_.is_final();
+}
+
+}  // namespace flockfork

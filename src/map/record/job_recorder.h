@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/synchronization/mutex.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/condition_variable.h"
+#include "base/status.h"
+#include "base/unique_fd.h"
+#include "proto/job_calls.pb.h"
+#include "proto/storage.pb.h"
+
+namespace flockfork {
+
+// Whether the `map` that has begun the shared file `destination` still exists, on any host.
+bool IsLockedBySubmitter(const proto::Destination& destination);
+
+// A controller's connection to its job's record. In an attached job, only FinishJob waits for the
+// pool. In a detached job, each change but RecordProgress returns once it is durable, and the
+// process exits instead if the job has been killed or taken over.
+//
+// It also records the temporary files of OutputFile, so a process has one and never destroys it.
+// Thread-safe.
+class JobRecorder {
+ public:
+  // Registers an attached job with the daemon of this host. Starts no thread.
+  JobRecorder(std::string admin_socket_path, proto::JobSummary summary);
+  // For a controller that a daemon has started, and that it serves on `socket`.
+  JobRecorder(UniqueFd socket, const proto::JobRecord& record);
+
+  // Starts a thread that reconnects after a restart of the daemon, and calls `on_kill` if an
+  // attached job is killed.
+  void StartMonitor(std::function<void()> on_kill);
+
+  const std::string& GetJobId() const { return summary_.job_id(); }
+  bool IsDetached() const { return epoch_ != 0; }
+  uint64_t GetEpoch() const { return epoch_; }
+  // For JobFileClient. All controllers of a job have the same.
+  const std::string& GetFileToken() const { return file_token_; }
+
+  // Returns what this or an earlier controller has recorded last.
+  std::optional<proto::Destination> GetDestination() const;
+  // Must follow each BeginDestination, and precede the first part.
+  void RecordDestination(const proto::Destination& destination);
+  // Must precede CommitDestination.
+  void RecordCommit(uint64_t read_count, uint64_t cpu_us);
+  // Must precede the cleanup after `error`. A detached controller exits without one if another
+  // host can continue the job.
+  void RecordFailure(const absl::Status& error);
+
+  void RecordProgress(const std::string& fork_id, bool has_clones);
+  void RecordUsage(uint64_t read_count, uint64_t cpu_us);
+  // Makes the daemon start the job on another host, if it has attempts left.
+  [[noreturn]] void ExitForRetry(const absl::Status& error);
+  // `message` is the summary, or the cause of the failure.
+  void FinishJob(proto::JobSummary::State state, const std::string& message);
+  bool IsFinished() const;
+
+ private:
+  using Change = absl::FunctionRef<void(proto::JobUpdate&)>;
+
+  // Returns the update's sequence number.
+  uint64_t SendUpdate(Change change);
+  void StoreUpdate(Change change);
+  void WaitUntilStored(uint64_t sequence_number, TimePoint deadline);
+  void RecordTemporaryPath(const std::string& path);
+  void SetSubmitterLock(UniqueFd fd);
+  void ConnectToPool() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SendPendingUpdate() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[noreturn]] void ReceiveReplies();
+
+  const std::string admin_socket_path_;
+  const proto::JobSummary summary_;
+  const uint64_t epoch_ = 0;
+  const std::string file_token_;
+
+  mutable absl::Mutex mutex_;
+  ConditionVariable changed_;
+  UniqueFd socket_ ABSL_GUARDED_BY(mutex_);  // Only the monitor's thread replaces it.
+  UniqueFd submitter_lock_ ABSL_GUARDED_BY(mutex_);
+  std::function<void()> on_kill_ ABSL_GUARDED_BY(mutex_);
+  bool has_monitor_ ABSL_GUARDED_BY(mutex_) = false;
+  proto::JobUpdate update_ ABSL_GUARDED_BY(mutex_);
+  uint64_t sent_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t stored_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace flockfork

@@ -1,0 +1,91 @@
+"""A pool with a directory and an installation that every user can access."""
+
+import contextlib
+import shutil
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from jobs.job_samples import Sample
+from local_pool import BUILD_DIRECTORY, Argument, LocalPool, get_guest_path, wait_until
+from promises.client import stage_installation
+
+HOST_SETTINGS = {"core_count": 1}  # So a job with --cores=1 occupies its hosts.
+
+
+class JobSite:
+    def __init__(self, pool: LocalPool, directory: Path, gate_directory: Path) -> None:
+        self.pool = pool
+        self.directory = directory
+        self._gate_directory = gate_directory
+        self.flockfork_path = stage_installation(BUILD_DIRECTORY, directory)
+        self.aligner_path = shutil.copy(get_guest_path("mock_aligner"), directory)
+        self.run_command("serve", "aligner", "--detach", "--", self.aligner_path, "{}")
+
+    def run_command(self, *arguments: Argument, uid: int = 0, **options: Any) -> Any:
+        identity = {"user": uid, "group": uid, "extra_groups": [uid + 1]} if uid else {}
+        options |= {"executable": self.flockfork_path, "cwd": self.directory, **identity}
+        return self.pool.run_command(*arguments, **options)
+
+    def create_sample(self, suffix: str = ".sam", command: str = "") -> Sample:
+        """The aligner runs `command` at the last read."""
+        directory = Path(tempfile.mkdtemp(dir=self.directory))
+        directory.chmod(0o777)
+        return Sample(directory / f"{directory.name}{suffix}", commands={99: command})
+
+    def create_gated_sample(self, suffix: str = ".sam") -> tuple[Sample, Path]:
+        """The job of the sample cannot finish until the returned path is unlinked."""
+        gate_path = self._gate_directory / uuid.uuid4().hex
+        gate_path.touch()
+        return self.create_sample(suffix, f"wait {gate_path}"), gate_path
+
+    def format_map_arguments(
+        self, sample: Sample, *options: Argument, clone_count: int = 1
+    ) -> list[Argument]:
+        parent = [] if "--" in options else ["--parent=aligner"]
+        return ["map", f"--clones={clone_count}", *sample.format_options(), *parent, *options]
+
+    def run_map(self, sample: Sample, *options: Argument, **keywords: Any) -> Any:
+        return self.run_command(*self.format_map_arguments(sample, *options), **keywords)
+
+    def start_map(self, host: str, sample: Sample, *options: str) -> subprocess.Popen[str]:
+        """Faults of `host` reach the process."""
+        arguments = self.format_map_arguments(sample, f"--host={host}", *options)
+        return self.pool.start_command("local", "exec", host, "--", self.flockfork_path, *arguments)
+
+    def submit_job(self, sample: Sample, *options: Argument, **keywords: Any) -> str:
+        return str(self.run_map(sample, "--detach", *options, **keywords).stdout.strip())
+
+    def list_jobs(self, sample: Sample) -> list[Any]:
+        rows = self.pool.read_json("jobs")
+        return [row for row in rows if row["output"] == str(sample.output_path)]
+
+    def wait_until_running(self, sample: Sample) -> Any:
+        """Returns the output of `inspect` for the sample's running job."""
+        (row,) = wait_until(
+            lambda: [row for row in self.list_jobs(sample) if row["state"] == "running"], 120
+        )
+        return self.pool.read_json("inspect", row["job_id"])
+
+    def assert_job_succeeds(self, job_id: str, sample: Sample) -> None:
+        self.run_command("wait", job_id)
+        assert sample.has_correct_output()
+
+
+def list_temporary_files(sample: Sample) -> list[Path]:
+    return list(sample.output_path.parent.glob(".flockfork-*"))
+
+
+@contextlib.contextmanager
+def open_job_site(pool: LocalPool) -> Iterator[JobSite]:
+    # Tasks have no overlay in /run, which would hide the removal of a gate.
+    with (
+        tempfile.TemporaryDirectory(prefix="flockfork-jobs-") as directory,
+        tempfile.TemporaryDirectory(prefix="flockfork-gate-", dir="/run") as gate_directory,
+    ):
+        for path in (directory, gate_directory):
+            Path(path).chmod(0o755)
+        yield JobSite(pool, Path(directory), Path(gate_directory))

@@ -1,0 +1,28 @@
+/* Usage: mock_aligner FASTQ_PATH
+ * Writes one SAM record for each read, whose name is its position. A comment after the name is a
+ * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, or "fail". */
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int main(int argument_count, char** arguments) {
+  FILE* input = argument_count == 2 ? fopen(arguments[1], "re") : NULL;
+  if (input == NULL) return EXIT_FAILURE;
+  puts("@SQ\tSN:chr1\tLN:100000000");
+  char line[512];
+  for (size_t line_index = 0; fgets(line, sizeof line, input) != NULL; ++line_index) {
+    if (line_index % 4 != 0) continue;
+    line[strcspn(line, "\n")] = '\0';
+    char* command = NULL;
+    const size_t position = strtoul(line + 1, &command, 10);
+    if (strncmp(command, " sleep ", 7) == 0) usleep(strtoul(command + 7, NULL, 10));
+    while (strncmp(command, " wait ", 6) == 0 && access(command + 6, F_OK) == 0) usleep(20000);
+    if (strcmp(command, " fail") == 0) {
+      fputs("mock_aligner: invalid read\n", stderr);
+      return EXIT_FAILURE;
+    }
+    printf("%zu\t0\tchr1\t%zu\t60\t4M\t*\t0\t0\tACGT\tIIII\n", position, position);
+  }
+  return ferror(input);
+}
