@@ -12,8 +12,7 @@ constexpr uint64_t kMaxTimeoutMs = LossTracker::kInitialTimeoutMs << 6;
 bool Loss::Affects(const Producer& producer) const {
   if (producer.state != Producer::kAvailable || !producer.summary->has_file()) return false;
   const proto::JobFileName& file = producer.summary->file();
-  return file_ids.contains(file.file_id()) ||
-         hosts.contains(file.host());
+  return file_ids.contains(file.file_id()) || hosts.contains(file.host());
 }
 
 void LossTracker::RecordResult(Producer& producer, SharedSummary summary) {

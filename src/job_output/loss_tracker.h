@@ -12,7 +12,7 @@ struct Producer {
   enum State : uint8_t { kMissing, kRunning, kAvailable };
 
   State state = kMissing;
-  SharedSummary summary;     // Of its last successful run.
+  SharedSummary summary;  // Of its last successful run.
 };
 
 // The files that one failure has shown to be lost.

@@ -140,7 +140,8 @@ void OutputController::StartLoads() {
     const SharedSummary& summary = outputs_[index].summary;
     if (outputs_[index].state != Producer::kAvailable) continue;
     const bool has_bytes = !IsWrittenInParts(index);
-    total_bytes += summary->details().size_bytes() + (has_bytes ? summary->output().size_bytes() : 0);
+    total_bytes +=
+        summary->details().size_bytes() + (has_bytes ? summary->output().size_bytes() : 0);
     if (total_bytes > kMaxLoadBytes && (index > appended_count_ || is_destination_busy_)) return;
     if (loads_.contains(index)) continue;
     const auto load = loads_[index] = std::make_shared<std::optional<LoadedOutput>>();
@@ -298,7 +299,9 @@ void OutputController::ReleaseWrittenOutputs() {
     const proto::TaskSummary& summary = *outputs_[index].summary;
     retained_bytes_ += CountStoredBytes(summary);
     retained_inline_bytes_ += summary.ByteSizeLong();
-    if (retained_bytes_ > options_.max_retained_bytes || retained_inline_bytes_ > kMaxRetainedInlineBytes) RemoveOutput(index);
+    if (retained_bytes_ > options_.max_retained_bytes ||
+        retained_inline_bytes_ > kMaxRetainedInlineBytes)
+      RemoveOutput(index);
     if (!options_.is_sorted && !parts_.has_value()) io_.ReleaseInput(index);
   }
 }

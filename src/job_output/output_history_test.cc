@@ -99,7 +99,8 @@ TEST(OutputHistoryTest, SuccessorRepeatsNoFinishedAlignmentOrMerge) {
     pool.options.max_retained_bytes = UINT64_MAX;
     for (int controller_count = 0; controller_count < 3; ++controller_count) {
       pool.StartController();
-      for (uint64_t count = pool.DrawNumber(12 * pool.task_count); count > 0; --count) pool.RunStep();
+      for (uint64_t count = pool.DrawNumber(12 * pool.task_count); count > 0; --count)
+        pool.RunStep();
     }
     ASSERT_NO_FATAL_FAILURE(FinishAndCheckJob(pool)) << "seed=" << seed;
     ASSERT_EQ(pool.align_run_count, pool.task_count) << "seed=" << seed;
@@ -122,7 +123,8 @@ TEST(OutputHistoryTest, SizeOfAMergeRequestDoesNotDependOnTheTaskCount) {
 }
 
 TEST(PartLimitsTest, TenThousandPartsHoldTheLargestS3Object) {
-  const PartLimits limits{.min_bytes = 8 << 20, .max_bytes = uint64_t{5} << 30, .max_count = 10'000};
+  const PartLimits limits{
+      .min_bytes = 8 << 20, .max_bytes = uint64_t{5} << 30, .max_count = 10'000};
   uint64_t total_bytes = 0;
   for (uint32_t index = 0; index < limits.max_count; ++index) {
     uint64_t available_bytes = 1;

@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kMaxOutputBytes = 4 << 20;
 constexpr size_t kMaxConcurrentHostCount = 64;
 // Each entry starts with it, so that a reader finds the entries after a truncated one.
-constexpr std::string_view kEntryMarker = "\xff" "FFRLOG1";
+constexpr std::string_view kEntryMarker =
+    "\xff"
+    "FFRLOG1";
 
 // Follows the marker, and precedes a proto::LoggedResult.
 struct EntryHeader {
@@ -66,7 +68,8 @@ std::map<std::string, RecoveredResult> ReadResultLogs(const JobFileClient& clien
       offset = log.size() - bytes.size();
       // A task has run again if the files of its earlier result were lost.
       RecoveredResult& result = results[entry.result_key()];
-      if (entry.unix_us() >= result.unix_us) result = {hosts[index], entry.output(), entry.unix_us()};
+      if (entry.unix_us() >= result.unix_us)
+        result = {hosts[index], entry.output(), entry.unix_us()};
     }
   }
   return results;

@@ -21,7 +21,8 @@ ShufflePlanner::ShufflePlanner(const std::deque<Producer>& tasks, OutputIo& io, 
   std::vector<Splitter> samples;
   std::set<std::string_view> hosts;
   for (size_t index = 0; index < task_count_; ++index) {
-    for (const SortKey key : tasks[index].summary->runs().samples()) samples.push_back({key, index});
+    for (const SortKey key : tasks[index].summary->runs().samples())
+      samples.push_back({key, index});
     hosts.insert(tasks[index].summary->host());
     ungrouped_indexes_.insert(index);
   }

@@ -28,7 +28,8 @@ TEST_F(JobFileFormatTest, SlicesAreReadAndVerifiedSeparately) {
     ASSERT_TRUE(bytes.has_file());
     for (const size_t offset : {size_t{0}, size_t{7}, kChunkBytes - 1, kChunkBytes}) {
       for (const size_t size : {size_t{0}, size_t{2}, kChunkBytes, text.size() - offset}) {
-        EXPECT_TRUE(GetValue(LoadBytes(SliceBytes(bytes, offset, size), reader_)) == text.substr(offset, size));
+        EXPECT_TRUE(GetValue(LoadBytes(SliceBytes(bytes, offset, size), reader_)) ==
+                    text.substr(offset, size));
       }
     }
     ASSERT_EQ(pwrite(file->fd.Get(), "corrupt", 7, 100), 7);

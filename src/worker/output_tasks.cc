@@ -16,7 +16,8 @@ class UnreachableHosts {
  public:
   std::set<std::string> GetHosts(const proto::ReadPolicy& policy) {
     const absl::MutexLock lock(&mutex_);
-    const bool is_current = policy.recovery_count() <= recovery_count_ && Clock::now() < expiry_time_;
+    const bool is_current =
+        policy.recovery_count() <= recovery_count_ && Clock::now() < expiry_time_;
     return is_current ? hosts_ : std::set<std::string>();
   }
 
@@ -46,7 +47,9 @@ absl::StatusOr<proto::TaskSummary> RunRequest(const proto::TaskInput& input,
   const proto::WriteRequest& request = input.write();
   FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPart(request, *access.job_files, options));
   proto::TaskSummary summary;
-  FF_ASSIGN_OR_RETURN(*summary.mutable_receipt(), WritePart(request.destination(), request.part_index(), request.offset(), bytes, access));
+  FF_ASSIGN_OR_RETURN(
+      *summary.mutable_receipt(),
+      WritePart(request.destination(), request.part_index(), request.offset(), bytes, access));
   return summary;
 }
 

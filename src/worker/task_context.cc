@@ -11,8 +11,8 @@ constexpr Duration kRedundancyCheckInterval = 50ms;
 
 }  // namespace
 
-absl::StatusOr<std::string> TaskContext::RunUntilRedundant(BlockingOperation operation,
-                                                           std::atomic<int>* abandoned_count) const {
+absl::StatusOr<std::string> TaskContext::RunUntilRedundant(
+    BlockingOperation operation, std::atomic<int>* abandoned_count) const {
   const std::stop_source stop_source;
   StorageAccess stoppable_access = access;
   stoppable_access.stop_token = stop_source.get_token();

@@ -87,7 +87,8 @@ absl::Status OutputSink::PrepareCommit() {
 
 absl::Status OutputSink::CommitOutput(const OutputIndex& index) {
   if (!last_part_.empty()) receipts_.push_back(last_receipt_);
-  if (!stream_.has_value()) return CommitDestination(GetDestination(), receipts_, index, GetAccess());
+  if (!stream_.has_value())
+    return CommitDestination(GetDestination(), receipts_, index, GetAccess());
   if (index.suffix.empty()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::CreateNew(name_ + index.suffix));
   return file.CommitContent(index.content);
