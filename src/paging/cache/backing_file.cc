@@ -20,7 +20,7 @@ absl::StatusOr<std::shared_ptr<BackingFile>> BackingFile::Create(int directory_f
     return MakeErrnoError("creating the backing file of an image failed");
   }
   auto file = Open(directory_fd, name);
-  if (file.ok() && !(*file)->TryLock()) return MakeErrnoError("locking %s failed", name);
+  if (file.ok() && !(*file)->AcquireFileLock()) return MakeErrnoError("locking %s failed", name);
   return file;
 }
 
@@ -41,7 +41,9 @@ absl::StatusOr<std::shared_ptr<BackingFile>> BackingFile::Open(int directory_fd,
 }
 
 // Each mapping holds the open file description, and with it the lock.
-bool BackingFile::TryLock() const { return flock(read_only_fd_.Get(), LOCK_EX | LOCK_NB) == 0; }
+bool BackingFile::AcquireFileLock() const {
+  return flock(read_only_fd_.Get(), LOCK_EX | LOCK_NB) == 0;
+}
 
 uint64_t BackingFile::GetAllocatedBytes() const {
   struct stat attributes {};

@@ -24,12 +24,13 @@ class BackingFile {
   // `directory_fd` is a result of CreateImageFileSystem. Calls for it must not overlap.
   static absl::StatusOr<std::shared_ptr<BackingFile>> Create(int directory_fd,
                                                              const std::string& name);
-  // Opens the file of an earlier daemon. TryLock must succeed before the file is changed or mapped.
+  // Opens the file of an earlier daemon. AcquireFileLock must succeed before the file is changed or
+  // mapped.
   static absl::StatusOr<std::shared_ptr<BackingFile>> Open(int directory_fd,
                                                            const std::string& name);
 
   // Fails while an earlier daemon has the file open, or one of its processes still maps it.
-  bool TryLock() const;
+  bool AcquireFileLock() const;
 
   int GetWritableFd() const { return writable_fd_.Get(); }
   int GetReadOnlyFd() const { return read_only_fd_.Get(); }

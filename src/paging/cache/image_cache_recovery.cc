@@ -13,7 +13,7 @@ constexpr Duration kCloneExitTimeout = 5s;
 constexpr Duration kLockRetryInterval = 5ms;
 
 bool WaitForLock(const BackingFile& file, TimePoint deadline) {
-  while (!file.TryLock()) {
+  while (!file.AcquireFileLock()) {
     if (Clock::now() > deadline) return false;
     std::this_thread::sleep_for(kLockRetryInterval);
   }

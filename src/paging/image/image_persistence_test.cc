@@ -158,9 +158,9 @@ TEST(BackingFileTest, CannotBeLockedWhileAnEarlierMappingExists) {
   auto file = GetValue(BackingFile::Create(file_system.Get(), "file"));
   void* mapping = mmap(nullptr, kPageSize, PROT_READ, MAP_PRIVATE, file->GetReadOnlyFd(), 0);
   file = GetValue(BackingFile::Open(file_system.Get(), "file"));
-  EXPECT_FALSE(file->TryLock());
+  EXPECT_FALSE(file->AcquireFileLock());
   munmap(mapping, kPageSize);
-  EXPECT_TRUE(file->TryLock());
+  EXPECT_TRUE(file->AcquireFileLock());
 }
 
 TEST_P(ImagePersistenceTest, StoredImageIsLoadedAfterARebootOrAnEviction) {

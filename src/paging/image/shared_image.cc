@@ -33,13 +33,14 @@ SharedImage::SharedImage(std::shared_ptr<HostImage> image,
       disk_pool_("ff-disk-load", kDiskThreadCount) {
   const ImageIndex& index = image_->GetIndex();
   const PageSet& present_pages = image_->GetPresentPages();
-  const absl::MutexLock lock(&eviction_mutex_);
+  std::deque<PageRange> served_blocks;
   for (const PageRange served_run : index.GetServedPages().ListRuns()) {
-    VisitBlocks(served_run, [&, &served_blocks = served_blocks_](PageRange block) {
+    VisitBlocks(served_run, [&](PageRange block) {
       if (present_pages.Count(block) > 0 && prepared_blocks_.Insert(block.first_page))
         served_blocks.push_back(block);
     });
   }
+  served_blocks_ = std::move(served_blocks);
   if (disk_file_ != nullptr) StartDiskSweep();
 }
 
