@@ -258,9 +258,6 @@ void GzipDecoder::StartBlock() {
   const int32_t bit_count = inflater_->read_in_length;
   is_final_block_ = (bits & kFinalBlockBit) != 0;
   isal_inflate_reset(inflater_.get());
-  // For an incomplete code, ISA-L keeps entries of the previous block's tables.
-  inflater_->lit_huff_code = {};
-  inflater_->dist_huff_code = {};
   const std::string_view window = GetWindow();
   isal_inflate_set_dict(inflater_.get(), GetInputPointer(window), window.size());
   inflater_->read_in = bits | kFinalBlockBit;
@@ -281,7 +278,11 @@ absl::Status GzipDecoder::InflatePiece() {
     inflater_->next_out = piece;
     inflater_->avail_out = text_->size() - text_end_;
     const int result = CallInflater(isal_inflate);
-    const size_t piece_bytes = text_->size() - text_end_ - inflater_->avail_out;
+    size_t piece_bytes = text_->size() - text_end_ - inflater_->avail_out;
+    // For a match with an invalid distance, ISA-L counts bytes that it has not written.
+    if (result == ISAL_INVALID_SYMBOL || result == ISAL_INVALID_LOOKBACK) {
+      piece_bytes -= std::min<size_t>(piece_bytes, ISAL_DEF_MAX_MATCH);
+    }
     text_end_ += piece_bytes;
     member_.text_bytes += piece_bytes;
     member_.checksum = crc32_gzip_refl(member_.checksum, piece, piece_bytes);
