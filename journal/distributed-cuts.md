@@ -63,7 +63,7 @@ thread for parsing. Frames of `pzstd` or blocks of BAM could be decoded in paral
 
 - The fuzzer found a corrupt member whose error came three records earlier in a scan than in a sequential read. Stale Huffman tables were the first guess, and clearing them changed nothing.
   For a match with an invalid distance, ISA-L 2.30 counts bytes that it has not written, so the parser saw old contents of the buffer, as it had in the previous cutter.
-  The decoder now drops the last 258 bytes before such an error, so its message can name a slightly earlier record.
+  The decoder now drops the last 258 bytes before such an error, so its message can name a slightly earlier record. Near the end of its input, the same error also left a negative `avail_in`.
 - Checkpoints at block boundaries seemed to suffice. `igzip -0` writes a whole file as one block, so a checkpoint can also hold ISA-L's state. Such a file is scanned as a chain.
 - After the loss of a decoding host, each task waited 10 s for it before decoding the lane itself: 64 s for a small job. A worker now remembers the host, and the job takes 14 s.
 - With `--data-path direct`, a changed input looked to each worker like a fault of its own mount, and the job reported only that all clones had exited. The controller now checks the paths then.

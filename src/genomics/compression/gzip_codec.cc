@@ -195,6 +195,8 @@ int GzipDecoder::CallInflater(const std::function<int(inflate_state*)>& function
   inflater_->next_in = GetInputPointer(unread_chunk_.bytes);
   inflater_->avail_in = unread_chunk_.bytes.size();
   const int result = function(inflater_.get());
+  // After an error near the end of its input, ISA-L can leave a negative count.
+  if (inflater_->avail_in > unread_chunk_.bytes.size()) inflater_->avail_in = 0;
   ConsumeBytes(unread_chunk_.bytes.size() - inflater_->avail_in);
   inflater_->next_in = inflater_->next_out = nullptr;  // A position must not depend on addresses.
   return result;
