@@ -223,7 +223,10 @@ absl::StatusOr<UrlDescription> DescribeUrl(const std::string& url, const Storage
 
 absl::Status ReadUrlRange(const proto::Location& location, uint64_t offset,
                           std::span<char> destination, const StorageAccess& access) {
-  return AddInputName(FetchRange(location, offset, destination, access), location);
+  absl::Status status = AddInputName(FetchRange(location, offset, destination, access), location);
+  if (!IsHostStorageError(status)) return status;
+  return absl::UnavailableError(absl::StrCat(
+      status.message(), "; if only the submitting host reaches it, use --data-path submitter"));
 }
 
 absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(

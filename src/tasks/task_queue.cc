@@ -218,6 +218,11 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
       mutex_.Lock();
       if (is_done()) break;
       if (HasActiveWorker() || fork_ids != fork_ids_) continue;
+      if (!has_clone.ok() && !last_return_reason_.empty()) {
+        return MakeGuestError(GetGuestErrorNumber(has_clone.status()),
+                              absl::StrCat("a clone returned its task: ", last_return_reason_, "; ",
+                                           has_clone.status().message()));
+      }
       FF_RETURN_IF_ERROR(has_clone.status());
       isolation_deadline_ = *has_clone || !workers_.empty()
                                 ? TimePoint::max()
@@ -300,7 +305,12 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
     if (scheduler_.IsUnfinished(header.task_id)) outputs_.RecordStorageFull(payload->GetSize());
     scheduler_.FailRun(worker_id, header.task_id, RunFailure::kReturned);
   } else if (header.type == FrameType::kFailure) {
-    run = scheduler_.FailRun(worker_id, header.task_id, static_cast<RunFailure>(header.value));
+    const auto failure = static_cast<RunFailure>(header.value);
+    run = scheduler_.FailRun(worker_id, header.task_id, failure);
+    if (failure == RunFailure::kReturned && payload->GetSize() > 0) {
+      last_return_reason_.clear();
+      payload->AppendTo(last_return_reason_).IgnoreError();
+    }
   } else {
     run = scheduler_.CompleteRun(worker_id, header.task_id, std::chrono::microseconds(header.value),
                                  payload->GetSize(), Clock::now());

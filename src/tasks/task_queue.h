@@ -146,6 +146,7 @@ class TaskQueue : private TaskScheduler::Listener {
   bool is_backlog_unlimited_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_submitter_ ABSL_GUARDED_BY(mutex_) = false;
   absl::Status end_reason_ ABSL_GUARDED_BY(mutex_);
+  std::string last_return_reason_ ABSL_GUARDED_BY(mutex_);  // Of FF_TASK_RETURNED.
 };
 
 }  // namespace flockfork

@@ -52,6 +52,7 @@ void TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
       is_queue_lost =
           HasDaemonExited(status) || (status == HostStatus::kLeaseExpired &&
                                       Clock::now() > last_contact_time + kQueueHostTimeout);
+      is_queue_host_lost_ = is_queue_lost && !HasDaemonExited(status) && hello_.queue_id != 0;
       spdlog::log(is_queue_lost ? spdlog::level::warn : spdlog::level::debug,
                   "fork_id={} cannot reach the task queue on host {} ({}): {}", hello_.fork_id,
                   host.name(), DescribeHostStatus(status), stream.status().ToString());
@@ -231,6 +232,7 @@ absl::StatusOr<bool> TaskWorker::WaitUntilRedundant(uint64_t task_id, const Wait
   FF_RETURN_IF_ERROR(limit.WaitUntil(changed_, mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
     return !held_tasks_.contains(task_id) || held_tasks_.at(task_id).is_redundant;
   }));
+  if (is_queue_host_lost_) return MakeGuestError(EHOSTDOWN, "the task queue's host is lost");
   return held_tasks_.contains(task_id);
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
+
 #include "cluster/cluster_context.h"
 #include "tasks/task_scheduler.h"
 #include "tasks/task_stream.h"
@@ -95,6 +97,7 @@ class TaskWorker : private TaskStream::Handler {
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;
+  std::atomic<bool> is_queue_host_lost_ = false;       // The whole host of a standalone queue.
   absl::Status claim_status_ ABSL_GUARDED_BY(mutex_);  // What claims return after the end.
 };
 

@@ -9,6 +9,7 @@
 #include "worker/output_tasks.h"
 #include "worker/task_input.h"
 #include "worker/task_runner.h"
+#include "worker/upload_guard.h"
 
 namespace flockfork {
 namespace {
@@ -61,6 +62,7 @@ absl::Status CompleteTask(TaskContext context, const ff_task& task) {
   const proto::JobSettings& job = input.job();
   // The clone is not restarted, and its tasks go to the others.
   if (std::ranges::count(job.excluded_worker_ids(), GetWorkerId()) > 0) _exit(EXIT_SUCCESS);
+  GuardUpload(context.cluster, job);
   // The controller renews a host's files only after its first result.
   static const auto* const lease =
       new JobFileLease({guest::GetLocalSocketPath(), job.file_token()});

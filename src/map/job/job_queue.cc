@@ -166,6 +166,9 @@ void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   PendingTask copy{
       .task_class = task.task_class, .payload = task.payload, .settings = task.settings};
   *copy.settings.mutable_excluded_worker_ids() = settings_.excluded_worker_ids();
+  if (settings_.has_attached_upload()) {
+    *copy.settings.mutable_attached_upload() = settings_.attached_upload();
+  }
   if (task.task_class.kind == TaskKind::kAlign) {
     *copy.settings.mutable_parent_output() = settings_.parent_output();
   }

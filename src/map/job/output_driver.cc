@@ -142,11 +142,21 @@ void OutputDriver::SetReadPolicy(const proto::ReadPolicy& policy) {
   queue_.UpdateSettings([&](proto::JobSettings& job) { *job.mutable_read_policy() = policy; });
 }
 
+void OutputDriver::AnnounceUpload() {
+  const proto::Destination upload = sink_.GetDestination();
+  if (upload.has_s3_upload() && !upload.s3_upload().has_private_server() &&
+      !sink_.OutlivesProcess()) {
+    queue_.UpdateSettings(
+        [&](proto::JobSettings& job) { *job.mutable_attached_upload() = upload; });
+  }
+}
+
 void OutputDriver::ExcludeWorker(uint64_t worker_id) {
   queue_.UpdateSettings([=](proto::JobSettings& job) { job.add_excluded_worker_ids(worker_id); });
 }
 
 void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallback on_finish) {
+  if (task_index == 0) AnnounceUpload();
   const TaskCallback handle_task =
       MakeTaskCallback("the task for " + DescribeTask(task_index), std::move(on_finish));
   queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, payloads_[task_index],
@@ -260,6 +270,7 @@ void OutputDriver::RestartOutput(size_t index, std::function<void()> on_finish) 
           DescribeTask(index)));
     }
     FF_RETURN_IF_ERROR(sink_.RestartOutput());
+    AnnounceUpload();
     HandleEvent(on_finish);
     return absl::OkStatus();
   });

@@ -47,6 +47,7 @@ class OutputDriver final : private OutputIo {
   // Returns null if `read_files` succeeds, or else the summary that names the lost files.
   absl::StatusOr<SharedSummary> TryRead(const FileReader& read_files);
   void ProbeHosts();
+  void AnnounceUpload();
   std::string DescribeTask(size_t task_index) const;
 
   const bool is_sorted_;

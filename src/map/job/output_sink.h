@@ -29,6 +29,7 @@ class OutputSink {
 
   OutputFile* GetStream() { return stream_.has_value() ? &*stream_ : nullptr; }
   proto::Destination GetDestination() const;
+  bool OutlivesProcess() const { return options_.outlives_process; }
 
   // Makes WriteBytes continue after these parts.
   void SetWrittenParts(std::vector<proto::PartReceipt> receipts);
