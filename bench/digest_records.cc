@@ -1,5 +1,6 @@
-// Reads SAM from standard input, and prints two lines about its records: the CRC and the byte count
-// that cksum prints, and then a hash and a record count that do not depend on the records' order.
+// Reads SAM from standard input, and prints three lines about its records: the CRC and the byte
+// count that cksum prints, a hash and a record count that do not depend on the records' order, and
+// a hash that does. Both hashes survive a conversion to BAM.
 
 #include <isa-l/crc.h>
 
@@ -34,6 +35,7 @@ int main() {
   uint32_t crc = UINT32_MAX;
   uint64_t byte_count = 0;
   uint64_t hash_sum = 0;
+  uint64_t ordered_hash = 0;
   uint64_t record_count = 0;
   std::vector<char> buffer(kBufferBytes);
   std::string_view text;
@@ -47,6 +49,7 @@ int main() {
       crc = UpdateCrc(crc, line);
       byte_count += line_bytes;
       hash_sum += HashRecord(line);
+      ordered_hash += hash_sum;
       ++record_count;
     }
     std::memmove(buffer.data(), text.data(), text.size());
@@ -59,5 +62,7 @@ int main() {
     const auto length_byte = static_cast<char>(length);
     crc = UpdateCrc(crc, {&length_byte, 1});
   }
-  std::cout << crc << ' ' << byte_count << '\n' << hash_sum << ' ' << record_count << '\n';
+  std::cout << crc << ' ' << byte_count << '\n'
+            << hash_sum << ' ' << record_count << '\n'
+            << ordered_hash << '\n';
 }

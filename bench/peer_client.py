@@ -7,6 +7,8 @@ told the record count, which `seqkit split2` would have to find or to avoid by r
 
 import contextlib
 import fcntl
+import itertools
+import json
 import math
 import socket
 import statistics
@@ -144,6 +146,18 @@ class Peer:
             "inbound_mb_per_second": inbound_rate / 1e6,
             "input_bytes": input_bytes,
         }
+
+    def measure_storage_floor(self, output_bytes: int) -> float:
+        """Returns the slowest host's seconds for its share of the input and of `output_bytes`."""
+        sizes = {path.name: path.stat().st_size for path in self.read_paths}
+        host_indexes = itertools.count()
+
+        def time_share(connection: FrameConnection) -> float:
+            arguments = [sizes, output_bytes, next(host_indexes), len(self.addresses)]
+            connection.send_frame(json.dumps(arguments).encode())
+            return float(connection.receive_frame())
+
+        return max(call_hosts(self.addresses, Operation.TIME_STORAGE, time_share))
 
     def _measure_link(self, operation: Operation, probe: Callable[[FrameConnection], int]) -> float:
         """Returns the best bytes per second of several probes: a low rate raises the floor."""

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import enum
 import io
+import json
 import os
 import re
 import socket
@@ -20,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 from job_inputs import DEFAULT_MEGABASE_COUNT, MATES, format_minimap2_command, generate_index
+from plain_storage import PlainStorage
 
 PORT = 7451
 PROBE_SECONDS = 4.0
@@ -33,6 +35,7 @@ class Operation(bytes, enum.Enum):
     ALIGN_PIECE = b"align"
     DECOMPRESS_PIECE = b"decompress"
     TIME_ALIGNMENT = b"time"
+    TIME_STORAGE = b"storage"
     SEND_PROBE = b"send"
     RECEIVE_PROBE = b"receive"
 
@@ -124,7 +127,9 @@ def time_alignment(minimap2_command: list[str]) -> float:
     return float(seconds[b"worker_pipeline"]) - float(seconds[b"mm_idx_stat"])
 
 
-def serve_connection(connection: FrameConnection, minimap2_command: list[str]) -> None:
+def serve_connection(
+    connection: FrameConnection, minimap2_command: list[str], storage: PlainStorage | None
+) -> None:
     match Operation(connection.receive_frame()):
         case Operation.ALIGN_PIECE:
             align_piece(connection, minimap2_command)
@@ -133,6 +138,9 @@ def serve_connection(connection: FrameConnection, minimap2_command: list[str]) -
             connection.send_frame(b"")
         case Operation.TIME_ALIGNMENT:
             connection.send_frame(str(time_alignment(minimap2_command)).encode())
+        case Operation.TIME_STORAGE if storage:
+            seconds = storage.time_share(*json.loads(connection.receive_frame()))
+            connection.send_frame(str(seconds).encode())
         case Operation.SEND_PROBE:
             connection.send_probe()
         case Operation.RECEIVE_PROBE:
@@ -144,6 +152,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="for the index and the piece")
     parser.add_argument("--megabases", type=int, default=DEFAULT_MEGABASE_COUNT)
     parser.add_argument("--threads", type=int, default=4, help="of minimap2")
+    parser.add_argument("--storage", type=PlainStorage, help="as for job_benchmark.py")
     options = parser.parse_args()
     index_path = generate_index(options.directory.resolve(), options.megabases)
     minimap2_command = format_minimap2_command(index_path, options.threads)
@@ -151,7 +160,7 @@ def main() -> None:
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
-            serve_connection(FrameConnection(self.request), minimap2_command)
+            serve_connection(FrameConnection(self.request), minimap2_command, options.storage)
 
     socketserver.TCPServer.allow_reuse_address = True
     with socketserver.TCPServer(("", PORT), Handler) as server:

@@ -18,7 +18,7 @@ def get_index_path(bam_path: Path) -> Path:
 
 
 def compute_record_digests(process: subprocess.Popen[Any]) -> list[str]:
-    """Returns the checksum and the order-independent digest of the SAM that `process` writes."""
+    """Returns the checksum and the unordered and ordered digests of the SAM from `process`."""
     lines = subprocess.check_output(["digest_records"], stdin=process.stdout, text=True)
     wait_for_success([process])
     return lines.splitlines()
@@ -74,7 +74,7 @@ def check_sorted_bam(bam_path: Path, samtools_path: Path, expected_digest: str) 
     index = subprocess.check_output(["samtools", "index", f"-@{THREAD_COUNT}", "-o-", bam_path])
     if index != get_index_path(bam_path).read_bytes():
         raise BenchmarkError(f"the index of {bam_path} differs from that of samtools index")
-    checksum, digest = _digest_bam(bam_path)
+    checksum, digest, _ = _digest_bam(bam_path)
     if digest != expected_digest:
         raise BenchmarkError(f"{bam_path} has the digest {digest}, expected {expected_digest}")
     if not samtools_path.exists():

@@ -1,6 +1,7 @@
 """A job whose input and output are in files or behind a fault proxy."""
 
 import contextlib
+import random
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,7 +18,10 @@ SECRETS = (ACCESS_KEY_ID, SECRET_ACCESS_KEY, "X-Amz-Signature")
 
 def create_copy_scenario(record_count: int = 2000, clone_count: int = 3) -> MapScenario:
     """Returns a job whose output equals its input, which has 1 KB for each record."""
-    text = b"".join(b">read%d\n%s\n" % (index, b"ACGT" * 250) for index in range(record_count))
+    # An output that compresses well would return inside its task's result.
+    generator, letters = random.Random(1), b"ACDEFGHIKLMNPQRT" * 16
+    sequences = (generator.randbytes(1000).translate(letters) for _ in range(record_count))
+    text = b"".join(b">read%d\n%s\n" % record for record in enumerate(sequences))
     return MapScenario([[text]], [f"--clones={clone_count}"], ["sed", "-n", "p", "{}"], False, text)
 
 
