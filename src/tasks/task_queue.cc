@@ -227,7 +227,7 @@ absl::Status TaskQueue::WaitForProgress(const WaitLimit& limit,
       isolation_deadline_ = *has_clone || !workers_.empty()
                                 ? TimePoint::max()
                                 : std::min(isolation_deadline_, Clock::now() + kIsolationTimeout);
-      if (Clock::now() > isolation_deadline_) {
+      if (Clock::now() > isolation_deadline_ && (flags_ & task_protocol::kWaitForStoreFlag) == 0) {
         return MakeGuestError(
             EHOSTDOWN,
             absl::StrFormat("the submitting host has reached neither a clone nor etcd for %d s",

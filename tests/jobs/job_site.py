@@ -26,7 +26,7 @@ class JobSite:
         self.run_command("serve", "aligner", "--detach", "--", self.aligner_path, "{}")
 
     def run_command(self, *arguments: Argument, uid: int = 0, **options: Any) -> Any:
-        identity = {"user": uid, "group": uid, "extra_groups": [uid + 1]} if uid else {}
+        identity: Any = {"user": uid, "group": uid, "extra_groups": [uid + 1]} if uid else {}
         options |= {"executable": self.flockfork_path, "cwd": self.directory, **identity}
         return self.pool.run_command(*arguments, **options)
 

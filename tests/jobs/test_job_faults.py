@@ -1,8 +1,13 @@
 """Jobs whose controller, submitter or etcd is lost."""
 
+import subprocess
+
 import pytest
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
 from local_pool import wait_until
+
+# With the new jobs' first tries, this exceeds the 60 s after which an ordinary task queue fails.
+OUTAGE_SECONDS = 50
 
 
 @pytest.fixture
@@ -79,6 +84,8 @@ def test_queued_and_new_jobs_wait_through_a_lost_quorum(site):
     processes.append(site.start_map("host3", samples[4], "--detach", *options))
     for process in processes[1:]:
         assert "waiting, because" in process.stderr.readline()
+    with pytest.raises(subprocess.TimeoutExpired):
+        processes[0].wait(OUTAGE_SECONDS)
     gate_path.unlink()
     site.pool.inject_fault("store0,store1", "restart")
     for process in processes:

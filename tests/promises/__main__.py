@@ -236,7 +236,7 @@ def parse_arguments() -> argparse.Namespace:
     cohort.add_argument("--seed", default=str(int(time.time())), help="of sizes and faults")
     cohort.add_argument("--hosts", type=int, default=6, help="pool size")
     cohort.add_argument("--jobs", type=int, default=128, help="in all")
-    cohort.add_argument("--seconds", type=float, default=60, help="work of the largest job")
+    cohort.add_argument("--seconds", type=float, default=200, help="work of the largest job")
     cohort.add_argument("--faults", type=int, default=17, help="including the power cut")
     job = add_command("job", run_single_job)
     job.add_argument("--slow-seconds", type=float, default=0, help="duration of the slow reads")

@@ -94,7 +94,7 @@ class Cohort:
 
     def _wait_for_recovery(self) -> None:
         wait_until(
-            lambda: {row["state"] for row in self._read_listing("hosts")} == {"up"}
+            lambda: {row["state"] for row in self._read_listing("hosts")} == {"ready"}
             and any(row["replica_count"] >= 2 for row in self._read_listing("parents")),
             COMPLETION_TIMEOUT_SECONDS,
         )

@@ -120,6 +120,8 @@ absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
   credentials.ParseFromString(spec.storage_credentials());
   options.credentials = std::make_shared<CredentialSource>(credentials);
   options.clone_hosts = order.record().demand().clone_hosts();
+  // A task that named a file of this controller could not be replayed by the next.
+  options.data_path = DataPath::kDirect;
   if (auto& timeout_ms = options.fork_attributes.queue_timeout_ms;
       timeout_ms > 0 && order.record().summary().state() == JobSummary::QUEUED) {
     const int64_t queued_ms =

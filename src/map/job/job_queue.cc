@@ -86,6 +86,9 @@ void JobQueue::SetProgram(JobParent& parent, uint64_t batch_base_count) {
   queue_options_.flags = FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
                          task_protocol::kAwaitConfirmationFlag |
                          task_protocol::kResetIfAbandonedFlag;
+  if (options_.fork_attributes.queue_timeout_ms == 0) {
+    queue_options_.flags |= task_protocol::kWaitForStoreFlag;
+  }
   queue_options_.max_input_bytes = std::max(kInputBytesPerClone, batch_bytes);
   std::thread([this] { FailJob(ReceiveTasks()); }).detach();
 }
