@@ -4,6 +4,7 @@
 #include <tinyxml2.h>
 
 #include "base/random.h"
+#include "base/sleep.h"
 #include "output/output_path.h"
 #include "storage/s3_request.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
 constexpr uint64_t kMaxPartBytes = uint64_t{5} << 30;
 constexpr uint32_t kMaxPartCount = 10'000;
+constexpr Duration kMissingPartTimeout = 10s;
+constexpr Duration kMissingPartInterval = 200ms;
 constexpr char kObjectIdHeader[] = "x-amz-meta-flockfork-id";
 
 absl::StatusOr<HttpResponse> SendCheckedRequest(const HttpRequest& request,
@@ -50,16 +53,14 @@ class S3Output final : public DestinationStorage {
     if (receipts.empty()) {  // An upload needs a part.
       FF_ASSIGN_OR_RETURN(*receipts.emplace_back().mutable_etag(), WritePart(0, 0, ""));
     }
-    // While the upload exists, no successor has published it. So these indexes are older.
-    FF_ASSIGN_OR_RETURN(const IndexEtags old_indexes, FindIndexes());
-    FF_RETURN_IF_ERROR(CheckStoredParts(receipts));
-    for (const auto& [url, etag] : old_indexes) {
-      FF_RETURN_IF_ERROR(AddContext(DeleteObject(url, etag), "deleting " + url));
+    // MinIO hides a part while a repeated write replaces it.
+    const TimePoint deadline = Clock::now() + kMissingPartTimeout;
+    absl::Status status = CompleteUpload(receipts);
+    while (absl::IsDataLoss(status) && Clock::now() < deadline &&
+           SleepUnlessStopped(kMissingPartInterval, access_.stop_token)) {
+      status = CompleteUpload(receipts);
     }
-    const absl::Status status = CallUpload("POST", {}, FormatPartList(receipts)).status();
-    if (!status.ok()) {  // The reply to an earlier attempt may have been lost.
-      if (!IsPublished().value_or(false)) return status;
-    }
+    FF_RETURN_IF_ERROR(status);
     if (index.suffix.empty()) return absl::OkStatus();
     return AddContext(PutS3Object(destination_.name() + index.suffix, index.content, access_),
                       "the object is complete, but its index is missing");
@@ -83,6 +84,18 @@ class S3Output final : public DestinationStorage {
 
  private:
   using IndexEtags = std::map<std::string, std::string>;  // By URL.
+
+  absl::Status CompleteUpload(std::vector<proto::PartReceipt> receipts) const {
+    // While the upload exists, no successor has published it. So these indexes are older.
+    FF_ASSIGN_OR_RETURN(const IndexEtags old_indexes, FindIndexes());
+    FF_RETURN_IF_ERROR(CheckStoredParts(receipts));
+    for (const auto& [url, etag] : old_indexes) {
+      FF_RETURN_IF_ERROR(AddContext(DeleteObject(url, etag), "deleting " + url));
+    }
+    const absl::Status status = CallUpload("POST", {}, FormatPartList(receipts)).status();
+    // The reply to an earlier attempt may have been lost.
+    return status.ok() || IsPublished().value_or(false) ? absl::OkStatus() : status;
+  }
 
   absl::StatusOr<HttpResponse> CallUpload(const std::string& method, S3Query query = {},
                                           std::string_view body = {}) const {
