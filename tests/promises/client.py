@@ -142,7 +142,13 @@ class Client:
             view = subprocess.run(["samtools", "view", "-"], input=output, capture_output=True)
             output = view.stdout + view.stderr
         fields = {"job": job, "call_time": call_time, "status": status}
-        self._record_output(output, scenario.expected_output, scenario.is_piped, **fields)
+        self.record_output(output, scenario.expected_output, scenario.is_piped, **fields)
+
+    def run_map_command(
+        self, job: str, host: str | None, arguments: Sequence[str], variables: dict[str, str]
+    ) -> int:
+        """Returns the exit status of `flockfork map arguments...`."""
+        return self._run_parent(job, "map", host, *arguments, variables=variables)
 
     def run_program_job(
         self, job: str, command: Sequence[str], expected_output: bytes, host: str | None, uid: int
@@ -153,9 +159,9 @@ class Client:
             status = self._run_parent(job, "run", host, "--", *command, pipe=output, uid=uid)
             output.seek(0)
             fields = {"job": job, "call_time": call_time, "status": status}
-            self._record_output(output.read(), expected_output, is_piped=True, **fields)
+            self.record_output(output.read(), expected_output, is_piped=True, **fields)
 
-    def _record_output(
+    def record_output(
         self, output: bytes, expected_output: bytes, is_piped: bool, **fields: object
     ) -> None:
         self.record_event(
@@ -200,7 +206,9 @@ class Client:
         *arguments: str,
         pipe: IO[bytes] | None = None,
         uid: int = 0,
+        variables: dict[str, str] | None = None,
     ) -> int:
+        environment = self.environment | (variables or {})
         command = [*format_user_switch(uid), str(self.flockfork), name, *arguments]
         if host:
             # As on a separate machine, faults reach the command, and it has only its host's daemon.
@@ -213,7 +221,7 @@ class Client:
             with self._lock:
                 process = self._jobs[job] = subprocess.Popen(
                     command,
-                    env={**self.environment, "LD_LIBRARY_PATH": str(self.workload.parent)},
+                    env={**environment, "LD_LIBRARY_PATH": str(self.workload.parent)},
                     cwd="/",
                     stdin=subprocess.DEVNULL,
                     stdout=pipe or subprocess.DEVNULL,

@@ -5,7 +5,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 
@@ -37,10 +37,12 @@ def run_load(
     limits: ScenarioLimits,
     job_count: int,
     generator_type: type[ScenarioGenerator] = ScenarioGenerator,
+    run_custom_job: Callable[[Client, str, str | None], None] | None = None,
 ) -> Iterator[None]:
     """Runs `job_count` jobs at a time during the block, with parents mostly on the first `hosts`.
 
     The block must end all faults: afterwards, the jobs that still run get LIVENESS_SECONDS.
+    `run_custom_job` replaces all jobs, and receives each one's name and host.
     """
     stop_event = threading.Event()
 
@@ -81,7 +83,9 @@ def run_load(
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
             host = hosts[draw_skewed_index(generator, len(hosts))]
             map_uid = random.Random(job).choice(USER_IDS)
-            if limits.backlog_hosts:
+            if run_custom_job:
+                run_custom_job(client, job, host)
+            elif limits.backlog_hosts:
                 request = draw_request(generator, limits.backlog_hosts, limits.max_clone_count)
                 interface = BACKLOG_INTERFACES[(worker_index + job_index) % len(BACKLOG_INTERFACES)]
                 if interface == "resident":

@@ -5,6 +5,7 @@ and looks for leaks. It has a history of its own.
 """
 
 import contextlib
+import functools
 import os
 import re
 import shutil
@@ -16,6 +17,8 @@ from pathlib import Path
 from typing import Any
 
 from local_pool import BUILD_DIRECTORY, FLOCKFORK_PATH, LocalPool, get_guest_path, wait_until
+from storage.s3_server import run_s3_server
+from storage.storage_network import StorageNetwork
 
 from promises import faults, resources
 from promises.client import LIVENESS_SECONDS, Client, stage_installation, stage_workload
@@ -27,6 +30,7 @@ from promises.load import run_load
 from promises.repeat_scenarios import RepeatScenarioGenerator
 from promises.requests import FULL_POOL_SETTINGS
 from promises.scenarios import ScenarioGenerator, ScenarioLimits
+from promises.storage_scenarios import run_storage_job
 from promises.store_probe import run_store_probe
 from promises.task_scenarios import TaskScenarioGenerator
 
@@ -48,6 +52,7 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "sort-faultless": (ScenarioGenerator, []),
     "sort-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "sort-compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
+    "storage-workers": (ScenarioGenerator, [FaultSchedule.add_worker_faults]),
     "tasks-faultless": (TaskScenarioGenerator, []),
     "tasks-mixed": (
         TaskScenarioGenerator,
@@ -122,7 +127,10 @@ class LocalCheck:
         try:
             with (
                 run_store_probe(self._pool, directory),
-                run_load(client, seed, self._hosts, limits, options.job_count, generator_type),
+                self._prepare_custom_jobs(profile) as run_job,
+                run_load(
+                    client, seed, self._hosts, limits, options.job_count, generator_type, run_job
+                ),
             ):
                 end_time = time.monotonic() + options.episode_seconds
                 apply_schedule(client, schedule.faults)
@@ -139,6 +147,14 @@ class LocalCheck:
             log = (directory / "logs" / host).read_text(errors="replace")
             client.record_event("spare_searches", fork_ids=SPARE_SEARCH_PATTERN.findall(log))
         return History(read_events(directory))
+
+    @contextlib.contextmanager
+    def _prepare_custom_jobs(self, profile: str) -> Iterator[Callable[..., None] | None]:
+        if not profile.startswith("storage"):
+            yield None
+            return
+        with run_s3_server(StorageNetwork(self._pool)) as server:
+            yield functools.partial(run_storage_job, server)
 
     def _get_daemon_pids(self) -> dict[str, int]:
         return {row["host"]: row["pid"] for row in self._pool.read_json("local", "status")}

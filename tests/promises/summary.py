@@ -47,6 +47,7 @@ def count_coverage(history: History) -> Counter[str]:
     counts["etcd outages"] = len(history.faults.list_faults(0, math.inf, hosts=()))
     counts["drains"] = len(history.find_events("drain"))
     counts.update(f"fault {fault['action']}" for fault in history.find_events("fault"))
+    counts.update(f"storage fault {job['fault']}" for job in history.find_events("storage_job"))
     counts.update("map failed" if job["status"] else "map ok" for job in history.find_events("map"))
     for kind in ("fork", "commit", "receive", "barrier", "read_result", "task_output"):
         for call in history.find_events(kind):

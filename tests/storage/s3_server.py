@@ -92,7 +92,13 @@ class S3Server:
         """Returns the number of unfinished uploads. MinIO lists them only by their whole key."""
         bucket, key = _parse_url(url).values()
         reply = self._call_api("list_multipart_uploads", f"s3://{bucket}", Prefix=key)
-        return len(reply.get("Uploads", []))
+        upload_count = 0
+        for upload in reply.get("Uploads", []):
+            # A part that overlaps the end of its upload leaves MinIO a name that nobody can abort.
+            with contextlib.suppress(self._client.exceptions.NoSuchUpload):
+                self._call_api("list_parts", url, UploadId=upload["UploadId"])
+                upload_count += 1
+        return upload_count
 
     def presign_url(self, url: str, endpoint_url: str) -> str:
         client = self._create_client("s3", endpoint_url)

@@ -19,6 +19,7 @@ from promises.rules import (
     pool,
     queue,
     results,
+    storage,
     tasks,
 )
 
@@ -46,6 +47,6 @@ def find_violations(history: History) -> Iterator[Violation]:
         for rule in FORK_RULES:
             for evidence in rule(fork):
                 yield Violation(rule.__name__, str(rule.__doc__), fork.fork_id, evidence)
-    for pool_rule in (*pool.RULES, *queue.RULES):
+    for pool_rule in (*pool.RULES, *queue.RULES, *storage.RULES):
         for evidence in pool_rule(history):
             yield Violation(pool_rule.__name__, str(pool_rule.__doc__), None, evidence)

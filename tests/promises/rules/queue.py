@@ -28,6 +28,7 @@ from promises.rules.excuses import (
     list_draining_hosts,
     may_lose_outcome,
 )
+from promises.rules.storage import has_storage_excuse
 
 Item = TypeVar("Item")
 
@@ -225,6 +226,8 @@ def check_job_survives(history: History) -> Iterator[object]:
     """A job fails only by its queue timeout, or a fault of etcd or of its own or parent's host."""
     for job in history.jobs:
         if not job.outcome or job.outcome["status"] == 0 or job.has_timed_out:
+            continue
+        if has_storage_excuse(history, job.request["job"], job.error):
             continue
         start_time, end_time = job.outcome["call_time"], job.outcome["time"]
         faults = history.faults.list_faults(start_time, end_time, job.hosts)
