@@ -32,6 +32,10 @@ rename the file out of it. The epoch is therefore part of the file's name, which
 For S3, one object for each attempt with `UploadPartCopy` would double the writes and leave objects to delete. Equal bytes suffice there, since the
 completion lists each ETag and ends the upload.
 
+The guess that replacing a part is atomic was wrong for MinIO. With three repeats of a part around the commit, 1 of 60 jobs failed because the part was missing from
+the listing. The completion is now repeated for 10 s, and 120 of 120 such jobs had the right output. In 25 of the first 60, MinIO also kept listing the finished upload,
+although it had no parts and an abort did not remove it. So the tests count only uploads whose parts can be listed.
+
 ## Loading libcurl
 
 Median of 100 alternating starts of `flockfork-worker`, on a machine with other work:
