@@ -2,12 +2,14 @@
 
 #include "base/random.h"
 #include "base/sleep.h"
+#include "job_files/daemon_retry.h"
 
 namespace flockfork {
 namespace {
 
 // Readers wait for a published file until the new daemon has it again.
 constexpr Duration kPublicationCheckInterval = 500ms;
+constexpr Duration kRestartTimeout = 15s;
 constexpr int kRenewalsPerLifetime = 6;
 
 }  // namespace
@@ -23,7 +25,9 @@ void JobFileLease::AddHost(const std::string& host) {
 }
 
 absl::StatusOr<proto::JobFileName> JobFileLease::PublishFile(int fd) {
-  FF_ASSIGN_OR_RETURN(proto::JobFileName name, client_.PublishFile(fd, GenerateRandom<uint64_t>()));
+  const auto publish = [&] { return client_.PublishFile(fd, GenerateRandom<uint64_t>()); };
+  FF_ASSIGN_OR_RETURN(proto::JobFileName name,
+                      RetryWhileDaemonIsDown(kRestartTimeout, {}, publish));
   const absl::MutexLock lock(&mutex_);
   published_fds_.emplace(name.file_id(), fd);
   return name;

@@ -6,10 +6,24 @@
 namespace flockfork {
 namespace {
 
+// The controller's host cannot be replaced, so its outage is no fault of the task.
+absl::StatusOr<std::string> RetryWhileUnreachable(const TaskContext::BlockingOperation& operation,
+                                                  StorageAccess access) {
+  while (true) {
+    JobFileLosses losses;
+    access.losses = &losses;
+    absl::StatusOr<std::string> result = operation(access);
+    if (result.ok() || losses.unreachable_hosts.empty() || access.stop_token.stop_requested()) {
+      return result;
+    }
+  }
+}
+
 // Translates the errors of storage_access.h into those of TaskContext.
 absl::StatusOr<std::string> ReadStorage(const TaskContext& context,
                                         TaskContext::BlockingOperation operation) {
-  absl::StatusOr<std::string> result = context.RunUntilRedundant(std::move(operation));
+  absl::StatusOr<std::string> result =
+      context.RunUntilRedundant(std::bind_front(RetryWhileUnreachable, std::move(operation)));
   const absl::Status& status = result.status();
   if (status.ok() || absl::IsCancelled(status) || IsHostStorageError(status) ||
       absl::IsDataLoss(status)) {

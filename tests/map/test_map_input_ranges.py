@@ -103,6 +103,22 @@ def test_copy_of_a_stream_is_removed_while_the_job_runs(create_pool, tmp_path, r
     assert len(job.read_output_lines()) == 3 * RECORD_COUNT
 
 
+def test_stream_continues_while_the_submitters_daemon_is_down(create_pool, tmp_path, records):
+    pool = create_pool(2)
+    job = MapJob(tmp_path, ["cat", "{}"], ([],), clone_count=1)
+    job.input_names = ["-"]
+    process = job.start_gated_map(pool, "--allow-split-dependence", stdin=subprocess.PIPE)
+    wait_until(lambda: pool.read_json("forks"))
+    pool.inject_fault("host0", "kill-daemon")
+    # The pipe holds this, and the command needs a job file for its first range.
+    process.stdin.write("".join(records[:80]))
+    process.stdin.flush()
+    pool.inject_fault("host0", "restart")
+    job.open_gate()
+    error = process.communicate(timeout=300)[1]
+    assert process.returncode == 0 and has_output(job, records[:80]), error
+
+
 def test_job_survives_the_loss_of_the_host_that_decodes(create_pool, tmp_path, records):
     pool = create_pool(3)
     job = create_job(tmp_path, records, "zstd")

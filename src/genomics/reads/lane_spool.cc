@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/spool_file.h"
+#include "job_files/daemon_retry.h"
 
 namespace flockfork {
 namespace {
 
 constexpr uint64_t kMaxRangeChunkCount = 16;
 constexpr size_t kCompressorCount = 3;
+constexpr Duration kDaemonTimeout = 10min;  // A job that has forked usually gives up earlier.
 // A file is removed once no task needs any of its chunks.
 constexpr uint64_t kMaxFileBytes = uint64_t{8} << 20;
 
@@ -24,7 +26,8 @@ uint64_t SelectEndOffset(uint64_t first_chunk_index, bool is_first_range) {
 
 LaneSpool::LaneSpool(LaneFile& lane, JobFileClient job_files, const std::stop_token& stop_token)
     : reader_([&lane, stop_token] { return lane.ReadChunk(stop_token); }),
-      job_files_(std::move(job_files)) {}
+      job_files_(std::move(job_files)),
+      stop_token_(stop_token) {}
 
 absl::StatusOr<proto::ScanResult> LaneSpool::ScanRange(proto::ScanRequest request) {
   const uint64_t first_index = GetChunkIndex(request.start().bit_offset());
@@ -70,7 +73,8 @@ absl::Status LaneSpool::WriteChunks(size_t remaining_count) {
 
 absl::Status LaneSpool::WriteChunk(Chunk& chunk) {
   if (!file_.fd.IsValid() || file_bytes_ >= kMaxFileBytes) {
-    FF_ASSIGN_OR_RETURN(file_, job_files_.CreateFile());
+    FF_ASSIGN_OR_RETURN(file_, RetryWhileDaemonIsDown(kDaemonTimeout, stop_token_,
+                                                      [this] { return job_files_.CreateFile(); }));
     SetMinFreeDiskBytes(file_.min_free_disk_bytes);
     file_bytes_ = 0;
   }

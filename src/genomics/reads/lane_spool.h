@@ -33,6 +33,7 @@ class LaneSpool {
 
   LaneReader reader_;
   const JobFileClient job_files_;
+  const std::stop_token stop_token_;
   uint64_t read_chunk_count_ = 0;
   std::deque<Chunk> chunks_;  // The last ones read, from the start of the current range on.
   size_t unwritten_count_ = 0;

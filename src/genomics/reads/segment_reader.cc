@@ -15,7 +15,8 @@ absl::Status ReadSpool(std::span<const proto::JobFileExtent> extents, std::span<
   constexpr Duration kRetryTimeout = 500ms;
   static std::atomic<size_t> failed_host_hash = 0;
   size_t host_hash = std::hash<std::string>()(extents.front().file().host());
-  JobFileReadOptions options{.stop_token = access.stop_token};
+  JobFileReadOptions options{.stop_token = access.stop_token,
+                             .losses = is_replaceable ? nullptr : access.losses};
   if (is_replaceable && host_hash == failed_host_hash) options.timeout = kRetryTimeout;
   absl::Status status = access.job_files->ReadExtents(extents, bytes, options);
   if (status.ok()) failed_host_hash.compare_exchange_strong(host_hash, 0);
@@ -37,9 +38,7 @@ class SegmentChunks {
               return ReadRange(segment_.location(), offset, bytes, access_);
             },
             segment.location().size_bytes(),
-            (first_index_ + segment.chunk_checksums_size()) * kInputBlockBytes)) {
-    access_.losses = nullptr;  // No task can produce an input again.
-  }
+            (first_index_ + segment.chunk_checksums_size()) * kInputBlockBytes)) {}
 
   absl::StatusOr<SharedBytes> ReadChunk(uint64_t chunk_index) {
     absl::StatusOr<SharedBytes> chunk =
@@ -107,7 +106,7 @@ class SegmentChunks {
   }
 
   const proto::ReadSegment& segment_;
-  StorageAccess access_;
+  const StorageAccess& access_;
   const LaneOpener& open_lane_;
   const uint64_t first_index_;
   const ChunkSource read_stored_chunk_;
