@@ -2,7 +2,7 @@
 
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
-#include "map/job/independence_check.h"
+#include "map/checks/independence_check.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"

@@ -4,11 +4,11 @@
 
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/mergers/merged_files.h"
+#include "map/checks/split_check.h"
 #include "map/collection/collection_directory.h"
 #include "map/job/job_input.h"
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
-#include "map/job/split_check.h"
 
 namespace flockfork {
 

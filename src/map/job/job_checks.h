@@ -3,7 +3,7 @@
 
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/lanes/lane_paths.h"
-#include "map/job/independence_check.h"
+#include "map/checks/independence_check.h"
 #include "map/job/map_job.h"
 
 namespace flockfork {

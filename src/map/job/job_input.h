@@ -1,10 +1,10 @@
 #pragma once
 
 #include "genomics/alignments/bam_lane.h"
-#include "map/job/independence_check.h"
+#include "map/checks/independence_check.h"
+#include "map/checks/repeated_name_check.h"
 #include "map/job/job_queue.h"
 #include "map/job/read_numberer.h"
-#include "map/job/repeated_name_check.h"
 
 namespace flockfork {
 

@@ -4,7 +4,7 @@
 
 #include <iostream>
 
-#include "map/job/input_sample.h"
+#include "map/checks/input_sample.h"
 #include "map/job/sample_tasks.h"
 #include "proto/map_task.pb.h"
 

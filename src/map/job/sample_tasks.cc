@@ -2,7 +2,7 @@
 
 #include "genomics/alignments/output_decoder.h"
 #include "genomics/alignments/output_merger.h"
-#include "map/job/sample_files.h"
+#include "map/checks/sample_files.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "genomics/reads/task_cutter.h"
+#include "map/checks/split_check.h"
 #include "map/job/job_queue.h"
-#include "map/job/split_check.h"
 #include "proto/map.pb.h"
 
 namespace flockfork {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "map/job/split_check.h"
+#include "map/checks/split_check.h"
 #include "proto/map.pb.h"
 
 namespace flockfork {

@@ -1,8 +1,8 @@
-#include "map/job/repeated_name_check.h"
+#include "map/checks/repeated_name_check.h"
 
 #include <absl/strings/escaping.h>
 
-#include "map/job/independence_check.h"
+#include "map/checks/independence_check.h"
 
 namespace flockfork {
 

@@ -1,4 +1,4 @@
-#include "map/job/independence_check.h"
+#include "map/checks/independence_check.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>

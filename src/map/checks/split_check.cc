@@ -1,4 +1,4 @@
-#include "map/job/split_check.h"
+#include "map/checks/split_check.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "genomics/reads/sam_header_line.h"
-#include "map/job/output_comparison.h"
+#include "map/checks/output_comparison.h"
 
 namespace flockfork {
 namespace {

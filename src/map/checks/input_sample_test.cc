@@ -1,4 +1,4 @@
-#include "map/job/input_sample.h"
+#include "map/checks/input_sample.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "map/job/output_comparison.h"
+#include "map/checks/output_comparison.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "map/job/input_sample.h"
+#include "map/checks/input_sample.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {

@@ -1,4 +1,4 @@
-#include "map/job/sample_files.h"
+#include "map/checks/sample_files.h"
 
 #include <absl/strings/escaping.h>
 
