@@ -55,3 +55,13 @@ Verification costs 0.15 s for each GB on six cores, and is usually over before t
 
 **Wrong guess:** that overlapping launches could simply share a `HostImage`. A session does not deliver a page that another has written first, so a fault would have waited for ever.
 `SharedImage` therefore publishes each page to all generations.
+
+## The size of a warm image
+
+A relaunch copies no page, but builds a dozen bitmaps of its image. A profile at 12 GB showed them to cost more than the page tables: each word took a locked instruction
+and a library call for its population count. `PageSet` now skips both where it can. Medians of 30 forks from `bench/resident_latency.py --detach`, on 6 busy cores:
+
+| | 100 MB, ms | 12 GB, ms |
+|---|---|---|
+| Before, one run under `perf` | 27.0 | 47.2 |
+| After | 23.9, 22.4, 22.5 | 34.3, 34.9, 37.4 |

@@ -24,18 +24,20 @@ void ForEachRun(std::span<const PageIndex> pages, Function function) {
 }
 
 // A set of image pages, one bit each. Thread-safe; an operation on a range is not atomic as a
-// whole. Contains, GetWord, ListPages and Erase of one page accept any page. Other pages must be
-// below the constructor's `page_count`, rounded up to a huge page.
+// whole. Contains, GetWord, FindRunEnd, ListPages and Erase of one page accept any page. Other
+// pages must be below the constructor's `page_count`, rounded up to a huge page.
 class PageSet {
  public:
   static constexpr uint64_t kWordBits = 64;
 
   explicit PageSet(uint64_t page_count, std::span<const PageRange> ranges = {})
       : words_(RoundUp(page_count, kPagesPerHugePage) / kWordBits) {
-    for (const PageRange& range : ranges) Insert(range);
+    for (const PageRange& range : ranges) InsertUnshared(range);
   }
   PageSet(const PageSet& other) : words_(other.words_.size()) {
-    std::ranges::transform(other.words_, words_.begin(), [](auto& word) { return word.load(); });
+    for (auto word = words_.begin(); const uint64_t value : other.words_) {
+      word++->store(value, std::memory_order_relaxed);
+    }
     size_ = static_cast<int64_t>(Count({0, words_.size() * kWordBits}));
   }
 
@@ -60,8 +62,20 @@ class PageSet {
   // Returns the number of pages that were absent.
   uint64_t Insert(PageRange range) {
     const uint64_t count = SumOverWords(range, [&](size_t index, uint64_t mask) {
-      return std::popcount(~words_[index].fetch_or(mask) & mask);
+      return CountBits(~words_[index].fetch_or(mask) & mask);
     });
+    size_ += static_cast<int64_t>(count);
+    return count;
+  }
+
+  // The same, and several times faster, for a set that no other thread uses yet.
+  uint64_t InsertUnshared(PageRange range) {
+    const uint64_t count =
+        SumOverWords(range, [words = words_.data()](size_t index, uint64_t mask) {
+          const uint64_t word = words[index].load(std::memory_order_relaxed);
+          words[index].store(word | mask, std::memory_order_relaxed);
+          return CountBits(~word & mask);
+        });
     size_ += static_cast<int64_t>(count);
     return count;
   }
@@ -69,7 +83,7 @@ class PageSet {
   // Returns the number of pages that were present.
   uint64_t Erase(PageRange range) {
     const uint64_t count = SumOverWords(range, [&](size_t index, uint64_t mask) {
-      return std::popcount(words_[index].fetch_and(~mask) & mask);
+      return CountBits(words_[index].fetch_and(~mask) & mask);
     });
     size_ -= static_cast<int64_t>(count);
     return count;
@@ -77,22 +91,30 @@ class PageSet {
 
   uint64_t Count(PageRange range) const {
     return SumOverWords(
-        range, [&](size_t index, uint64_t mask) { return std::popcount(words_[index] & mask); });
+        range, [&](size_t index, uint64_t mask) { return CountBits(words_[index] & mask); });
+  }
+
+  // Returns the first page of `range` whose membership is not `is_member`, or else its end.
+  PageIndex FindRunEnd(PageRange range, bool is_member) const {
+    const uint64_t uniform_word = is_member ? UINT64_MAX : 0;
+    uint64_t mask = UINT64_MAX << range.first_page % kWordBits;
+    for (uint64_t index = range.first_page / kWordBits; index * kWordBits < range.GetEnd();
+         ++index) {
+      if (const uint64_t differences = (GetWord(index) ^ uniform_word) & mask; differences != 0) {
+        return std::min(index * kWordBits + std::countr_zero(differences), range.GetEnd());
+      }
+      mask = UINT64_MAX;
+    }
+    return range.GetEnd();
   }
 
   // Returns the maximal runs of members, in ascending order.
   std::vector<PageRange> ListRuns() const {
     std::vector<PageRange> runs;
-    for (PageIndex page = 0; page < words_.size() * kWordBits;) {
-      const uint64_t word = words_[page / kWordBits] >> page % kWordBits;
-      const uint64_t count = std::countr_one(word);
-      if (count == 0) {
-        page = word == 0 ? RoundUp(page + 1, kWordBits) : page + std::countr_zero(word);
-        continue;
-      }
-      if (runs.empty() || runs.back().GetEnd() != page) runs.push_back({page, 0});
-      runs.back().page_count += count;
-      page += count;
+    const PageIndex end = words_.size() * kWordBits;
+    for (PageIndex page = 0; (page = FindRunEnd({page, end - page}, /*is_member=*/false)) < end;
+         page = runs.back().GetEnd()) {
+      runs.push_back({page, FindRunEnd({page + 1, end - page - 1}, /*is_member=*/true) - page});
     }
     return runs;
   }
@@ -112,11 +134,23 @@ class PageSet {
   }
 
  private:
+  // Baseline x86-64 has no instruction for this, and most words are uniform.
+  static uint64_t CountBits(uint64_t word) {
+    return word == 0 || word == UINT64_MAX ? word & kWordBits : std::popcount(word);
+  }
+
   template <typename Function>
   static uint64_t SumOverWords(PageRange range, Function function) {
+    if (range.page_count == 0) return 0;
+    const PageIndex last_page = range.GetEnd() - 1;
     uint64_t sum = 0;
-    ForEachWordMask(range, [&](size_t index, uint64_t mask) { sum += function(index, mask); });
-    return sum;
+    uint64_t mask = UINT64_MAX << range.first_page % kWordBits;
+    for (size_t index = range.first_page / kWordBits; index < last_page / kWordBits; ++index) {
+      sum += function(index, mask);
+      mask = UINT64_MAX;
+    }
+    return sum + function(last_page / kWordBits,
+                          mask & UINT64_MAX >> (kWordBits - 1 - last_page % kWordBits));
   }
 
   std::vector<std::atomic<uint64_t>> words_;

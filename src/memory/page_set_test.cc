@@ -24,6 +24,21 @@ TEST(PageSetTest, CountsEachPageOnce) {
   EXPECT_EQ(PageSet(pages).GetSize(), 141);
 }
 
+TEST(PageSetTest, HandlesEveryAlignmentOfARange) {
+  for (PageIndex first_page = 0; first_page <= 130; ++first_page) {
+    for (uint64_t page_count = 1; page_count <= 200; ++page_count) {
+      const PageRange range{first_page, page_count};
+      PageSet pages(512);
+      ASSERT_EQ(pages.InsertUnshared(range), page_count);
+      ASSERT_EQ(pages.ListPages(range, 512).size(), page_count);
+      ASSERT_THAT(pages.ListRuns(), testing::ElementsAre(range));
+      ASSERT_EQ(pages.Count({first_page + 1, 300}), page_count - 1);
+      ASSERT_EQ(pages.FindRunEnd({first_page, page_count - 1}, /*is_member=*/true),
+                range.GetEnd() - 1);
+    }
+  }
+}
+
 TEST(PageSetTest, PagesOutsideTheImageAreAbsent) {
   PageSet pages(1024);
   pages.Insert(PageRange{1022, 2});

@@ -25,19 +25,20 @@ ImageIndex::ImageIndex(proto::ImageLayout layout)
       data_pages_(layout_.page_count()),
       file_pages_(layout_.page_count()),
       excluded_pages_(layout_.page_count()) {
-  for (const PageRange range : ConvertRuns(layout_.memory_extents())) data_pages_.Insert(range);
+  for (const PageRange range : ConvertRuns(layout_.memory_extents()))
+    data_pages_.InsertUnshared(range);
   for (const PageRange range : ConvertRuns(layout_.file_extents())) {
-    data_pages_.Insert(range);
-    file_pages_.Insert(range);
+    data_pages_.InsertUnshared(range);
+    file_pages_.InsertUnshared(range);
   }
   for (const PageRange range : ConvertRuns(layout_.original_file_extents())) {
-    data_pages_.Insert(range);
+    data_pages_.InsertUnshared(range);
   }
   for (const PageRange range : ConvertRuns(layout_.zero_runs())) data_pages_.Erase(range);
   for (const PageRange range : ConvertRuns(layout_.standby_excluded_runs())) {
-    excluded_pages_.Insert(range);
+    excluded_pages_.InsertUnshared(range);
   }
-  data_bytes_ = CountDataPages(GetAllPages()) * kPageSize;
+  data_bytes_ = data_pages_.GetSize() * kPageSize;
 }
 
 uint64_t ImageIndex::CountMemoryPages(PageRange range) const {

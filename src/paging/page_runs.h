@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
 #include <span>
 
 #include "memory/page_set.h"
@@ -39,13 +38,8 @@ void PartitionRange(PageRange range, const PageSet& set, Visitor visit) {
   for (PageIndex page = range.first_page; page < range.GetEnd();) {
     const PageIndex first_page = page++;
     const bool is_member = set.Contains(first_page);
-    for (uint64_t differences = 0; differences == 0 && page < range.GetEnd();) {
-      const uint64_t word = set.GetWord(page / PageSet::kWordBits);
-      differences = (is_member ? ~word : word) >> page % PageSet::kWordBits;
-      page = differences == 0 ? RoundUp(page + 1, PageSet::kWordBits)
-                              : page + std::countr_zero(differences);
-    }
-    visit(IntersectRanges(range, {first_page, page - first_page}), is_member);
+    page = set.FindRunEnd({page, range.GetEnd() - page}, is_member);
+    visit(PageRange{first_page, page - first_page}, is_member);
   }
 }
 

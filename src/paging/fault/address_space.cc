@@ -33,7 +33,7 @@ AddressSpace::AddressSpace(UniqueFd userfaultfd, const HostImage& image,
       pending_faults_(counters) {
   for (const AddressRange range : populated_ranges) {
     for (const Region& region : tracker_.GetRegions().FindByAddress(range)) {
-      counters_.installed_pages += installed_pages_.Insert(region.GetPages());
+      counters_.installed_pages += installed_pages_.InsertUnshared(region.GetPages());
     }
   }
 }

@@ -156,7 +156,7 @@ void SharedImage::ChangeStandbyCount(int difference) {
 PageSet SharedImage::GetLocalPages() const {
   PageSet pages = image_->GetPresentPages();
   if (disk_file_ == nullptr) return pages;
-  for (const PageRange run : disk_file_->GetPages().ListRuns()) pages.Insert(run);
+  for (const PageRange run : disk_file_->GetPages().ListRuns()) pages.InsertUnshared(run);
   return pages;
 }
 
