@@ -58,5 +58,11 @@ A result is found by the digest of its task. For a merge that would be wrong: it
 picks the other of two runs of any task, every request changes. A merge is therefore identified by its bounds and the
 checksums of all tasks' records.
 
+The first test on a pool found no result at all, although the simulator passed: a task's payload had the random name under which the
+controller publishes its input. The key now omits that, and the boot ID and device of the controller's host.
+
+A detached, sorted job of 4 million mock reads on three clones took 12.2 s. With the controller's host killed at 40% it took 15.9 s. Where that
+host also had a third of the runs, it took 17.9 s, and 18.8 s with the kill at 80%. The successor started about 3 s after the kill. All four files were equal.
+
 `output_history_test.cc` runs the controller through 100,000 seeded histories with crashes at random steps, lost files,
 broken links and missing mounts, in about 20 s.

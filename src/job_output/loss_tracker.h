@@ -26,16 +26,13 @@ struct Loss {
 // Decides what failed reads of job files mean. Its clock counts results and losses.
 class LossTracker {
  public:
-  static constexpr uint64_t kInitialTimeoutMs = 4000;
+  static constexpr uint64_t kInitialTimeoutMs = 3000;
 
   explicit LossTracker(OutputIo& io) : io_(io) {}
 
   uint64_t GetTime() const { return time_; }
   void RecordResult(Producer& producer, SharedSummary summary);
 
-  // Whether `failure` names a host that was given up before. The cause can then be the reader's
-  // link to it.
-  bool IsRepeatedFailure(const proto::TaskSummary::Failure& failure) const;
   // Takes the failure of an operation that began at `start_time`. If two hosts with workers keep
   // failing to reach each other, it excludes the workers of one.
   Loss RecordFailure(const proto::TaskSummary& report, uint64_t start_time);
@@ -48,7 +45,11 @@ class LossTracker {
     std::set<uint64_t> worker_ids;
   };
 
+  // Adds the hosts that must leave the job to `loss`. Returns whether `report` is new evidence.
+  bool RecordSeparation(const proto::TaskSummary& report, uint64_t start_time, Loss& loss);
+
   OutputIo& io_;
+  uint64_t separation_time_ = 0;  // When RecordSeparation last returned true, or 0.
   uint64_t time_ = 0;
   uint64_t recovery_count_ = 0;
   uint64_t timeout_ms_ = kInitialTimeoutMs;

@@ -177,13 +177,13 @@ void OutputController::StartAppend() {
 void OutputController::StartWrites() {
   while (auto write = parts_.has_value() ? parts_->StartWrite() : std::nullopt) {
     const auto on_finish = [this, part_index = write->request.part_index(),
-                            is_local = write->is_local, restart_count = restart_count_,
+                            restart_count = restart_count_,
                             start_time = losses_.GetTime()](const SharedSummary& summary) {
       if (restart_count != restart_count_) return;
       // This process reaches every host that has a worker.
-      const bool may_be_partition = !is_local && losses_.IsRepeatedFailure(summary->failure());
-      StopOutput(parts_->FinishWrite(part_index, *summary, may_be_partition));
-      if (summary->has_failure() && !may_be_partition) HandleFailure(*summary, start_time);
+      const bool prefers_local = !summary->failure().separated_hosts().empty();
+      StopOutput(parts_->FinishWrite(part_index, *summary, prefers_local));
+      if (summary->has_failure()) HandleFailure(*summary, start_time);
       StartOperations();
     };
     io_.WritePart(std::move(write->request), write->is_local, on_finish);

@@ -11,6 +11,8 @@ constexpr size_t kMaxLocalWriteCount = 4;
 // Until one has succeeded, this many tasks at a time try whether hosts reach the destination.
 constexpr size_t kProbeTaskCount = 4;
 constexpr size_t kMaxFailedProbeCount = 12;
+// After those failures, which can all be of one host, one in this many parts still tries.
+constexpr uint32_t kProbeInterval = 64;
 constexpr int kMaxTasksPerPart = 3;
 
 }  // namespace
@@ -35,12 +37,12 @@ void PartScheduler::AppendOutput(size_t index, const std::string& literal) {
 std::optional<PartScheduler::Write> PartScheduler::StartWrite() {
   const bool uses_tasks = has_successful_task_ || failed_task_count_ < kMaxFailedProbeCount;
   const bool can_start_task =
-      uses_tasks && task_count_ < (has_successful_task_ ? max_task_count_ : kProbeTaskCount);
+      task_count_ < (has_successful_task_ ? max_task_count_ : kProbeTaskCount);
   const bool can_write_locally = local_write_count_ < kMaxLocalWriteCount;
   if (!can_start_task && !can_write_locally) return std::nullopt;
   for (const uint32_t part_index : waiting_indexes_) {
     UnwrittenPart& entry = parts_.at(part_index);
-    entry.is_local |= !uses_tasks;
+    entry.is_local |= !uses_tasks && part_index % kProbeInterval != 0;
     if (!(entry.is_local ? can_write_locally : can_start_task)) continue;
     if (!AreAvailable(entry.part.pieces)) continue;
     ++(entry.is_local ? local_write_count_ : task_count_);
@@ -61,7 +63,7 @@ absl::Status PartScheduler::FinishWrite(uint32_t part_index, const proto::TaskSu
     return absl::OkStatus();
   }
   const proto::TaskSummary::Failure& failure = summary.failure();
-  if (failure.unreachable_hosts().empty() && failure.lost_file_ids().empty()) {
+  if (!prefers_local && failure.unreachable_hosts().empty() && failure.lost_file_ids().empty()) {
     if (entry.is_local) return absl::FailedPreconditionError(failure.message());
     ++failed_task_count_;
     ++entry.failure_count;

@@ -88,7 +88,7 @@ class SimulatedPool final : private OutputIo {
   size_t task_count = 1;
   size_t host_count = 1;
   bool is_deterministic = true;
-  // Pairs of a reader and a holder. The controller's host has an empty name.
+  // Pairs of a reader and a holder. An empty name stands for all readers.
   std::set<std::pair<std::string, std::string>> broken_links;
   std::set<std::string> hosts_without_mount;
 
@@ -152,8 +152,10 @@ class SimulatedPool final : private OutputIo {
   // On failure, returns null and adds the cause to the summary of the `reader`.
   const std::string* ReadFile(const std::string& host, uint64_t file_id,
                               proto::TaskSummary& reader) const {
-    if (broken_links.contains({reader.host(), host})) {
+    if (broken_links.contains({"", host})) {
       reader.mutable_failure()->add_unreachable_hosts(host);
+    } else if (broken_links.contains({reader.host(), host})) {
+      reader.mutable_failure()->add_separated_hosts(host);
     } else if (!files_.contains(file_id)) {
       reader.mutable_failure()->add_lost_file_ids(file_id);
     } else {

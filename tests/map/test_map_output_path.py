@@ -4,6 +4,7 @@ import base64
 import gzip
 import os
 import random
+import subprocess
 import sys
 
 import pytest
@@ -119,3 +120,24 @@ def test_full_disks_of_the_hosts_fail_only_a_sorted_job(create_pool, tmp_path):
     assert "data_directory of a clone's host: no space" in errors[1]
     assert "min_free_disk_mib is 16" in errors[1]
     assert not list(tmp_path.glob("out.bam*")) and not list(tmp_path.glob(".flockfork-*"))
+
+
+def test_lost_runs_are_computed_again_during_the_alignment(create_pool, tmp_path):
+    pool = create_pool(3)
+    job = create_job(tmp_path)
+    gate_path = hold_first_task(job)
+    process = start_job(pool, job, "out.bam", "--sort")
+    lost_path = wait_for_output_files(pool)[0]
+    run_start = lost_path.read_bytes()[:1_000_000]
+    pool.inject_fault(lost_path.relative_to(pool.directory).parts[0], "kill")
+
+    def has_new_run():
+        paths = [path for path in list_job_files(pool) if path.parent != lost_path.parent]
+        return any(path.read_bytes().startswith(run_start) for path in paths)
+
+    wait_until(has_new_run, timeout_seconds=180)
+    gate_path.touch()
+    _, stderr = process.communicate(timeout=180)
+    assert process.returncode == 0, stderr
+    view_command = ["samtools", "view", tmp_path / "out.bam"]
+    assert_has_each_read_once(subprocess.check_output(view_command, text=True))

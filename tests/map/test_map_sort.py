@@ -265,15 +265,16 @@ def test_stream_of_unknown_random_program_survives_loss_of_a_host(create_pool, t
     assert len(names) == len(set(names)) == len(job.mates[0])
 
 
-def open_run_file(pool):
-    """Returns a descriptor of the job file with the first task's run, or None."""
+def open_run_file(pool, read_name="read0-"):
+    """Returns a descriptor of the job file whose run has `read_name`, or None."""
     paths = [path for path in list_job_files(pool) if path.stat().st_size > 0]
     run_paths = [path for path in paths if ZSTD_MAGIC in path.read_bytes()]
     if len(run_paths) < 4:
         return None
     for path in run_paths:
         frames = ZSTD_MAGIC + path.read_bytes().partition(ZSTD_MAGIC)[2]
-        if b"read0-" in subprocess.run(["zstdcat"], input=frames, capture_output=True).stdout:
+        records = subprocess.run(["zstdcat"], input=frames, capture_output=True).stdout
+        if read_name.encode() in records:
             return os.open(path, os.O_RDWR)
     return None
 

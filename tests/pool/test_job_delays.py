@@ -13,8 +13,6 @@ from local_pool import BUILD_DIRECTORY, get_guest_path, wait_until
 from test_elastic_jobs import create_job, finish_job, occupy_hosts
 from test_resident_parents import EXPECTED_OUTPUT, Client, read_output
 
-ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
-
 
 def read_wait_reason(pool):
     forks = [fork for fork in pool.read_json("forks") if fork["state"] == "queued"]
@@ -143,38 +141,37 @@ def test_wait_reason_omits_hosts_that_the_job_never_uses(create_pool, tmp_path):
     assert "host2" not in read_wait_reason(pool)
 
 
-def test_sort_outlasts_many_recoveries_in_a_row(shared_pool, tmp_path):
+def test_sort_outlasts_many_recoveries_in_a_row(create_pool, tmp_path):
+    pool = create_pool(2)
     job = test_map_sort.create_job(tmp_path, padding_bytes=1)
     job.clone_count = 1
-    gate_path = tmp_path / "gate"
-    os.mkfifo(gate_path)
-    # The last task waits in each round, until the test has erased a run of another task.
-    last_name = job.mates[0][-1].split()[0]
-    rule = f'$1 == "{last_name}" {{ getline line < "{gate_path}" }}'
-    job.command[-2] = rule + test_map_sort.ALIGNER_SCRIPT
-    (tmp_path / "clone_disk").mkdir()
-    job.command = ["env", f"TMPDIR={tmp_path}/clone_disk", *job.command]
-    process = test_map_sort.start_sort(shared_pool, job, "--allow-split-dependence", "--cores=1")
-    fd = wait_until(lambda: test_map_sort.open_run_file(job), timeout_seconds=180)
+    # The first and the last task take turns to wait, until the test has erased the other's run.
+    names = [job.mates[0][index].split()[0][1:] for index in (0, -1)]
+    os.mkfifo(tmp_path / names[1])
+    for name in names:
+        job.command[-2] = f'$1 == ">{name}" {{ getline x < "{tmp_path / name}" }}' + job.command[-2]
+    process = test_map_sort.start_sort(pool, job, "--allow-split-dependence", "--cores=1")
 
     def open_gate():
         assert process.poll() is None, process.communicate()
         with contextlib.suppress(OSError):
-            return os.open(gate_path, os.O_WRONLY | os.O_NONBLOCK)
+            return os.open(tmp_path / names[1], os.O_WRONLY | os.O_NONBLOCK)
 
     def erase_frames():
+        fd = wait_until(lambda: test_map_sort.open_run_file(pool, names[0]), timeout_seconds=180)
+        os.mkfifo(tmp_path / names[0])
         content = os.pread(fd, os.fstat(fd).st_size, 0)
-        for frame in re.finditer(re.escape(ZSTD_MAGIC), content):
-            os.pwrite(fd, bytes(len(ZSTD_MAGIC)), frame.start())
+        for frame in re.finditer(re.escape(test_map_sort.ZSTD_MAGIC), content):
+            os.pwrite(fd, bytes(len(frame[0])), frame.start())
+        os.close(fd)
 
-    for round_index in range(11):
-        gate_fd = wait_until(open_gate)
-        gate_path.unlink()
-        if round_index < 10:
-            os.mkfifo(gate_path)
+    for round_index in range(21):
+        gate_fd = wait_until(open_gate, timeout_seconds=180 if round_index == 0 else 60)
+        (tmp_path / names[1]).unlink()
+        if round_index < 20:
             erase_frames()
         os.close(gate_fd)
-    os.close(fd)
+        names.reverse()
     assert "lost sorted runs 9 times in a row" in test_map_sort.wait_for_exit(process)
     test_map_sort.assert_equals_samtools(job, ["*"])
 

@@ -1,7 +1,5 @@
 #include "map/job/job_queue.h"
 
-#include <openssl/sha.h>
-
 #include <algorithm>
 #include <filesystem>
 #include <iostream>
@@ -10,6 +8,7 @@
 #include "genomics/lanes/lane_paths.h"
 #include "guest/malloc_ptr.h"
 #include "map/job/fork_watcher.h"
+#include "map/job/result_key.h"
 #include "proto/map_task.pb.h"
 #include "protocol/fork_id.h"
 #include "protocol/guest_protocol.h"
@@ -22,13 +21,6 @@ namespace {
 constexpr uint64_t kInputBytesPerClone = uint64_t{48} << 20;
 // A host that has ended the previous controller must not delay its successor.
 constexpr Duration kResultLogTimeout = 1s;
-
-std::string ComputeResultKey(std::string_view content) {
-  std::string key(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const uint8_t*>(content.data()), content.size(),
-         reinterpret_cast<uint8_t*>(key.data()));
-  return key;
-}
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
@@ -211,7 +203,7 @@ void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallbac
   PendingTask task{task_class, std::move(payload), std::move(on_finish)};
   // Each controller has a staging file of its own.
   if (logs_results_ && task_class.kind != TaskKind::kWrite) {
-    task.settings.set_result_key(content_key.empty() ? ComputeResultKey(task.payload.JoinParts())
+    task.settings.set_result_key(content_key.empty() ? ComputeResultKey(task.payload)
                                                      : ComputeResultKey(content_key));
   }
   driver_.HandleEvent([&](JobController& controller) {

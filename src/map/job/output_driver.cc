@@ -1,17 +1,37 @@
 #include "map/job/output_driver.h"
 
+#include <iostream>
+
+#include "base/parallel.h"
 #include "job_output/stored_bytes.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kProbeInterval = 2s;
+constexpr Duration kHostCheckTimeout = 1500ms;
 constexpr Duration kReadRetryInterval = 100ms;
 
 TaskPayload SerializeInput(const proto::TaskInput& input) {
   TaskPayload payload;
   payload.AppendPart(ShareString(input.SerializeAsString()));
   return payload;
+}
+
+void FindSeparatedHosts(const JobFileClient& client, proto::TaskSummary::Failure& failure) {
+  const auto hosts = std::exchange(*failure.mutable_unreachable_hosts(), {});
+  std::vector<JobFileLosses> losses(hosts.size());
+  RunInParallel(losses.size(), losses.size(), [&](size_t index) {
+    proto::JobFileName missing_file;
+    missing_file.set_host(hosts[static_cast<int>(index)]);
+    client.ReadFile(missing_file, {.timeout = kHostCheckTimeout, .losses = &losses[index]})
+        .IgnoreError();
+  });
+  for (int index = 0; index < hosts.size(); ++index) {
+    const bool has_answered = !losses[index].missing_file_ids.empty();
+    *(has_answered ? failure.add_separated_hosts() : failure.add_unreachable_hosts()) =
+        hosts[index];
+  }
 }
 
 }  // namespace
@@ -83,6 +103,13 @@ TaskCallback OutputDriver::MakeTaskCallback(std::string description, SummaryCall
       return queue_.FailJob(absl::DataLossError(description + " has returned an invalid summary"));
     }
     summary->set_host(std::string(task.run.host_name));
+    if (!summary->failure().unreachable_hosts().empty()) {
+      return StartThread([=, this] {
+        FindSeparatedHosts(client_, *summary->mutable_failure());
+        HandleEvent([&] { on_finish(summary); });
+        return absl::OkStatus();
+      });
+    }
     HandleEvent([&] {
       if (!summary->runs().runs().empty()) last_run_files_[summary->host()] = summary->file();
       on_finish(summary);
@@ -157,6 +184,12 @@ void OutputDriver::ExcludeWorker(uint64_t worker_id) {
 
 void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallback on_finish) {
   if (task_index == 0) AnnounceUpload();
+  if (is_repeat && ++loss_counts_[task_index] > max_silent_loss_count_) {
+    std::cerr << absl::StrFormat(
+        "flockfork: the job has lost %s %d times in a row, and computes them again; check the "
+        "disks of the clones' hosts and the links between them\n",
+        is_sorted_ ? "sorted runs" : "outputs", ++max_silent_loss_count_);
+  }
   const TaskCallback handle_task =
       MakeTaskCallback("the task for " + DescribeTask(task_index), std::move(on_finish));
   queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, payloads_[task_index],

@@ -63,6 +63,8 @@ class OutputDriver final : private OutputIo {
   ConditionVariable changed_;
   OutputController controller_;
   std::deque<TaskPayload> payloads_;
+  std::map<size_t, int> loss_counts_;  // By task.
+  int max_silent_loss_count_ = 8;
   std::map<std::string, proto::JobFileName> last_run_files_;  // By host.
 };
 
