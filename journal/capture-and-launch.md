@@ -36,8 +36,4 @@ Only the chosen ones were built.
 At 256 MiB `map` was slower in all three pairs, but its single forks took 46 to 229 ms. I then ran the small parent, where a change of the sequence would weigh more, and
 it shows no difference beyond the noise.
 
-## What stored images still need
-
-- A later launch has no delta against the first one, so hosts cannot inherit its pages by the delta alone.
-- Admission counts forks' images once by a key of the parent's process. Launches without a parent need a key of the image.
-- The test launches from a second host with the same in-process page source. No source reads a host's cache or disk yet.
+[stored-images.md](stored-images.md) continues from here. Every launch now has a random generation ID, and the image has an ID of its own.

@@ -20,6 +20,12 @@ constexpr Duration kHostCountInterval = 1s;
 void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
   if (!state.record.is_elastic()) return;
   UpdateContention(now);
+  // Until a task has finished, its queue assumes that each takes a second.
+  const uint32_t initial_count = state.record.initial_clone_count();
+  if (next_read_time_ == TimePoint() && initial_count != 0 &&
+      initial_count < state.record.max_clone_count()) {
+    next_read_time_ = now + kCoordinatorPollInterval;
+  }
   if (now >= next_read_time_) ReadDemand(state, now);
   if (round_) return;
   UpdateUsableHostCount(state, now);
