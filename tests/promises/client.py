@@ -198,6 +198,13 @@ class Client:
                         self._jobs[name].terminate()
             future.result()
 
+    def detach_parent(self, name: str, command: Sequence[str], host: str | None, uid: int) -> bool:
+        """The command is not recorded under `name`, so faults of its host excuse no later job."""
+        arguments = (name, "--detach", "--", *command)
+        status = self._run_parent(f"{name}-serve", "serve", host, *arguments, uid=uid)
+        self.record_event("detach", name=name, status=status)
+        return status == 0
+
     def _run_parent(
         self,
         job: str,

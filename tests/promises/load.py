@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from promises.backlog import JOB_RUNNERS, BacklogJob
 from promises.client import LIVENESS_SECONDS, Client
+from promises.detached_parents import run_detached_parent_job
 from promises.history import SINGLE_JOB_USER_IDS, read_file_events
 from promises.map_scenarios import (
     RESIDENT_COMMAND,
@@ -78,6 +79,7 @@ def run_load(
         worker_seed = f"{seed}-{worker_index}"
         generator = random.Random(worker_seed)
         scenarios = generator_type(worker_seed, limits)
+        detached_parent: tuple[str, int] | None = None  # Its name and owner.
         for job_index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             job = f"{worker_seed}-{job_index}"
             next_job_time = time.monotonic() + MIN_JOB_INTERVAL_SECONDS
@@ -97,6 +99,11 @@ def run_load(
                 run_map_job(job, scenario, host, map_uid)
             elif limits.map_kind == "resident":
                 run_resident_jobs(job, host, map_uid)
+            elif detached_parent:
+                run_detached_parent_job(client, job, *detached_parent, host, limits.max_clone_count)
+            elif limits.map_kind == "detached":
+                if client.detach_parent(job, RESIDENT_COMMAND, host, map_uid):
+                    detached_parent = job, map_uid
             elif generator.random() < MAP_JOB_PROBABILITY:
                 scenario = draw_map_scenario(generator, limits.max_clone_count)
                 run_map_job(job, scenario, host, map_uid)

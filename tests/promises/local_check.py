@@ -22,6 +22,7 @@ from storage.storage_network import StorageNetwork
 
 from promises import faults, resources
 from promises.client import LIVENESS_SECONDS, Client, stage_installation, stage_workload
+from promises.detached_parents import audit_detached_parents
 from promises.fault_injection import apply_schedule
 from promises.fault_log import STORE_HOSTS
 from promises.faults import FaultSchedule
@@ -49,6 +50,8 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "resident-faultless": (ScenarioGenerator, []),
     "resident-partial": (ScenarioGenerator, [FaultSchedule.add_partial_faults]),
     "resident-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "detached-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
+    "detached-drains": (ScenarioGenerator, [FaultSchedule.add_rolling_drains]),
     "sort-faultless": (ScenarioGenerator, []),
     "sort-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "sort-compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
@@ -120,7 +123,7 @@ class LocalCheck:
             limits = replace(limits, backlog_hosts=hosts, max_clone_seconds=options.episode_seconds)
         elif profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
-        elif profile.startswith(("resident", "sort")):
+        elif profile.startswith(("resident", "detached", "sort")):
             limits = replace(limits, map_kind=profile.partition("-")[0])
         settings = _get_settings(options) | {"hosts": self._hosts}
         client.record_event("settings", slack_seconds=options.slack_seconds, **settings)
@@ -173,6 +176,7 @@ class LocalCheck:
             return False
 
     def _audit_pool(self, client: Client) -> None:
+        audit_detached_parents(client, self._get_data_directories().values())
         fork_ids = client.audit_forks()
         client.record_paging_counters(self._hosts)
         self._record_leaks(client)

@@ -15,6 +15,6 @@ def test_profile_keeps_the_promises(profile, tmp_path):
     overrides = {"episode_seconds": 4 if is_short else 9}
     if profile.startswith("backlog"):
         overrides |= {"has_backlog": True, "job_count": 6}
-    max_image_mib = 24 if profile.startswith(("repeat", "resident", "backlog")) else 8
+    max_image_mib = 24 if profile.startswith(("repeat", "resident", "detached", "backlog")) else 8
     coverage = run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides)
     assert coverage["forks committed"] + coverage["map ok"] > 0

@@ -53,6 +53,14 @@ class GrowthTest : public testing::Test {
   std::optional<Coordinator> coordinator_;
 };
 
+TEST_F(GrowthTest, ForkWithFewInitialClonesGrowsOnlyAfterADelay) {
+  io_.state.record.set_initial_clone_count(2);
+  AdvanceTime(kCoordinatorPollInterval / 2);
+  EXPECT_EQ(io_.requested_host_count, 0);
+  AdvanceTime(1s);
+  EXPECT_EQ(io_.requested_host_count, 2);
+}
+
 TEST_F(GrowthTest, RestoreTimeoutGrowsWhileRestoresTimeOut) {
   io_.operation_errors["restart"] = absl::DeadlineExceededError("the restore is slow");
   for (int index = 0; index < 4; ++index) GrantHosts(1);

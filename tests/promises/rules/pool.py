@@ -62,6 +62,13 @@ def check_map_output(history: History) -> Iterator[object]:
             yield "a failed job changed the existing file, or piped wrong bytes", job
 
 
+def check_detached_parents(history: History) -> Iterator[object]:
+    """Once faults end, each parent that `serve --detach` has confirmed has two replicas."""
+    for call in history.find_events("detach", status=0):
+        if not history.find_event("parent_audit", name=call["name"], replica_count=2):
+            yield call, history.find_event("parent_audit", name=call["name"])
+
+
 def check_drained_hosts(history: History) -> Iterator[object]:
     """A draining host gets no clone or restart, and runs none once `drain` has returned."""
     reports = [event["report"] for event in history.find_events("inspect", is_audit=True, status=0)]
@@ -120,6 +127,7 @@ RULES = (
     check_forks_end,
     check_parents_survive,
     check_map_output,
+    check_detached_parents,
     check_drained_hosts,
     check_forgotten_hosts,
     check_admission,
