@@ -2,6 +2,8 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <optional>
+
 #include "base/random.h"
 #include "client/image_connection.h"
 #include "protocol/map/control_protocol.h"
