@@ -17,6 +17,9 @@ is 40% of the runs' bytes for 200 million reads, 125% for a genome, and 500% for
 `mock_aligner.c` on 2 million reads with constant qualities, three clones on 6 cores. Of all samples, libdeflate had 29% (6.7 µs for
 each read) and zstd 10%. The merge took 3.2 to 3.5 s, and 16.6 s for 20 million reads, which is 5 µs of one core for each read, with its writes.
 
+minimap2 on 6 million such reads took 47.6 s to sorted BAM, and 30.6 s alone on the same cores: 1.56 times, in one run. These reads cost only 28 µs each,
+and everything else, the input included, 17.5 µs. By calculation that gives 1.29 for reads of 61 µs.
+
 | Tried | Result | |
 |---|---|---|
 | BGZF level 5 instead of 6, in `samtools view` | Constant qualities: 11.7 instead of 13.5 CPU s, 0.1% larger. Realistic ones: 14.6 instead of 19.2 s, 0.6% larger | Not taken, so that the comparison with `samtools sort` stays fair. It is the largest gain left |
