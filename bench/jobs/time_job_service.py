@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import signal
 import subprocess
 import tempfile
 import time
@@ -29,7 +30,7 @@ def run_sorted_job(site: JobSite, name: str, fault: str = "", fault_seconds: flo
         time.sleep(max(start_time + fault_seconds - time.monotonic(), 0))
         site.pool.inject_fault(host, fault)
         fault_time = time.monotonic()
-        wait_until(lambda: site.pool.read_json("inspect", job_id)["controller_host"] != host)
+        wait_until(lambda: str(site.pool.read_json("inspect", job_id)["controller_host"]) != host)
         print(f"{name}: replaced after {time.monotonic() - fault_time:.2f} s")
     site.run_command("wait", job_id)
     seconds = time.monotonic() - start_time
@@ -71,7 +72,7 @@ def measure_backlog(site: JobSite) -> None:
             text = subprocess.check_output(["ps", "-o", "rss=,nlwp=", "-p", pids, "--ppid", pids])
             values = list(map(int, text.split()))
             size_mb, thread_count = sum(values[::2]) * 1.024e-3, sum(values[1::2])
-            print(f"{kind}s: {len(values) // 2} processes, {thread_count} threads, {size_mb:.0f} MB")
+            print(f"{kind}: {len(values) // 2} processes, {thread_count} threads, {size_mb:.0f} MB")
 
     options = ("--cores=1", "--clone-hosts=host3")
     sample, _ = site.create_gated_sample()
@@ -89,6 +90,7 @@ def measure_backlog(site: JobSite) -> None:
 
 
 def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Takes the pool down, too.
     cases = {
         "takeover": measure_takeover,
         "submitter-loss": measure_submitter_loss,

@@ -16,6 +16,7 @@ constexpr char kSegmentNamePrefix[] = "history-";
 constexpr char kSummariesSuffix[] = ".summaries";
 constexpr char kLogsSuffix[] = ".logs";
 constexpr size_t kConcurrentReadCount = 8;
+constexpr size_t kSegmentsPerBatch = 32;
 constexpr int kRecordsPerPage = 500;
 
 std::string EncodeList(const proto::JobRecordList& list) {
@@ -172,8 +173,10 @@ absl::Status JobHistory::ListJobs(const JobFilter& filter, const SummaryConsumer
       FF_ASSIGN_OR_RETURN(const auto page, context_.etcd.ReadRange(request, GetEtcdDeadline()));
       proto::JobReply reply;
       for (const etcd::KeyValue& entry : page.entries()) {
-        FF_ASSIGN_OR_RETURN(auto record, DecodeRecord<proto::JobRecord>(entry));
-        if (filter.Matches(record.summary())) reply.add_summaries()->Swap(record.mutable_summary());
+        auto record = DecodeRecord<proto::JobRecord>(entry);
+        if (record.ok() && filter.Matches(record->summary())) {
+          reply.add_summaries()->Swap(record->mutable_summary());
+        }
         request.set_key(entry.key() + '\0');
       }
       FF_RETURN_IF_ERROR(consume(reply));
@@ -211,19 +214,17 @@ absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
     }
     return absl::OkStatus();
   };
-  absl::Mutex mutex;  // Guards `status` and the calls of `consume`.
-  absl::Status status;
-  std::atomic<bool> has_failed = false;
-  RunInParallel(history.segments.size(), kConcurrentReadCount, [&](size_t index) {
-    if (has_failed) return;
-    proto::JobReply reply;
-    const absl::Status read_status =
-        read_summaries(history.segments[index].name() + kSummariesSuffix, reply);
-    const absl::MutexLock lock(&mutex);
-    status.Update(read_status.ok() ? consume(reply) : read_status);
-    has_failed = !status.ok();
-  });
-  return status;
+  for (std::span segments(history.segments); !segments.empty();) {
+    const size_t batch_size = std::min(segments.size(), kSegmentsPerBatch);
+    std::vector<std::pair<absl::Status, proto::JobReply>> results(batch_size);
+    RunInParallel(batch_size, kConcurrentReadCount, [&](size_t index) {
+      results[index].first =
+          read_summaries(segments[index].name() + kSummariesSuffix, results[index].second);
+    });
+    for (auto& [status, reply] : results) FF_RETURN_IF_ERROR(status.ok() ? consume(reply) : status);
+    segments = segments.subspan(batch_size);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status JobHistory::ReplaceSegment(const proto::HistorySegment* previous,
@@ -298,7 +299,8 @@ absl::StatusOr<bool> JobHistory::ArchiveRecords(int64_t expiry_unix_us) const {
   FF_ASSIGN_OR_RETURN(const auto oldest, context_.etcd.ReadRange(request, GetEtcdDeadline()));
   if (oldest.entries().empty()) return false;
   if (const auto record = DecodeRecord<proto::JobRecord>(oldest.entries(0));
-      record.ok() && record->summary().finished_unix_us() < expiry_unix_us) {
+      record.ok() ? record->summary().finished_unix_us() < expiry_unix_us
+                  : absl::IsDataLoss(record.status())) {
     FF_RETURN_IF_ERROR(DeleteFinalRecord(oldest.entries(0), /*is_archived=*/false));
     return true;
   }
@@ -310,6 +312,7 @@ absl::StatusOr<bool> JobHistory::ArchiveRecords(int64_t expiry_unix_us) const {
   FF_ASSIGN_OR_RETURN(const auto range, context_.etcd.ReadRange(request, GetEtcdDeadline()));
   proto::JobRecordList list;
   for (const etcd::KeyValue& entry : range.entries()) {
+    if (!IsRecordIntact(entry)) continue;
     FF_ASSIGN_OR_RETURN(*list.add_records(), DecodeRecord<proto::JobRecord>(entry));
   }
   FF_RETURN_IF_ERROR(ReplaceSegment(nullptr, std::move(list), version.mod_revision()));
