@@ -30,7 +30,8 @@ def run_sorted_job(site: JobSite, name: str, fault: str = "", fault_seconds: flo
         time.sleep(max(start_time + fault_seconds - time.monotonic(), 0))
         site.pool.inject_fault(host, fault)
         fault_time = time.monotonic()
-        wait_until(lambda: str(site.pool.read_json("inspect", job_id)["controller_host"]) != host)
+        while site.pool.read_json("inspect", job_id)["controller_host"] == host:
+            time.sleep(0.05)
         print(f"{name}: replaced after {time.monotonic() - fault_time:.2f} s")
     site.run_command("wait", job_id)
     seconds = time.monotonic() - start_time
