@@ -122,6 +122,21 @@ TEST_F(JobFileTest, FilesExpireUnlessTheyAreRenewed) {
   EXPECT_TRUE(is_empty(directory_.GetPath() / "a"));
 }
 
+TEST_F(JobFileTest, LockedFilesExpireOnlyAfterTheirLease) {
+  const proto::JobFileName name = WriteFile("a", "text");
+  auto lease = std::make_unique<JobFileLease>(client_);
+  ASSERT_OK(lease->LockLocalFiles());
+  pool_.RestartHost("a");
+  const TimePoint later_time = Clock::now() + 2 * kMaxJobFileLifetime;
+  pool_.GetStore("a")->DeleteExpiredJobs(later_time);
+  EXPECT_OK(client_.ReadFile(name).status());
+  lease.reset();
+  EXPECT_TRUE(WaitUntil([&] {
+    pool_.GetStore("a")->DeleteExpiredJobs(later_time);
+    return is_empty(directory_.GetPath() / "a");
+  }));
+}
+
 TEST_F(JobFileTest, LeasePublishesAgainAfterARestartAndDeletesOnAllHosts) {
   const UniqueFd fd(memfd_create("input", MFD_CLOEXEC));
   ASSERT_EQ(write(fd.Get(), "reads", 5), 5);

@@ -1,5 +1,7 @@
 #include "job_files/job_file_lease.h"
 
+#include <sys/file.h>
+
 #include "base/random.h"
 #include "base/sleep.h"
 #include "job_files/daemon_retry.h"
@@ -31,6 +33,15 @@ absl::StatusOr<proto::JobFileName> JobFileLease::PublishFile(int fd) {
   const absl::MutexLock lock(&mutex_);
   published_fds_.emplace(name.file_id(), fd);
   return name;
+}
+
+absl::Status JobFileLease::LockLocalFiles() {
+  const auto open_file = [this] { return client_.OpenFile(kJobLockFileId); };
+  FF_ASSIGN_OR_RETURN(JobFile file, RetryWhileDaemonIsDown(kRestartTimeout, {}, open_file));
+  if (TEMP_FAILURE_RETRY(flock(file.fd.Get(), LOCK_SH)) != 0) return MakeErrnoError("flock failed");
+  const absl::MutexLock lock(&mutex_);
+  lock_fd_ = std::move(file.fd);
+  return absl::OkStatus();
 }
 
 void JobFileLease::DeleteAllFiles() {

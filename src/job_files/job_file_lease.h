@@ -22,6 +22,8 @@ class JobFileLease {
   // Lets all hosts read the regular file `fd`, also after a restart of this host's daemon. They get
   // its current bytes. `fd` must stay open as long as this object exists.
   absl::StatusOr<proto::JobFileName> PublishFile(int fd);
+  // Keeps the files of this host also while this process is stopped, and so renews nothing.
+  absl::Status LockLocalFiles();
   // Deletes the job's files on those hosts.
   void DeleteAllFiles();
 
@@ -33,6 +35,7 @@ class JobFileLease {
   absl::Mutex mutex_;
   std::set<std::string> hosts_ ABSL_GUARDED_BY(mutex_) = {""};
   std::map<uint64_t, int> published_fds_ ABSL_GUARDED_BY(mutex_);
+  UniqueFd lock_fd_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

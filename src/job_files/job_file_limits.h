@@ -13,6 +13,8 @@ inline constexpr int kMaxJobFileCountPerRequest = 16384;
 inline constexpr size_t kMaxJobFileFrameBytes = size_t{1} << 20;
 // Set in the ID of a published file, and in no other.
 inline constexpr uint64_t kPublishedJobFileBit = uint64_t{1} << 63;
+// A job's files on a host do not expire while a process has a lock on the one with this ID.
+inline constexpr uint64_t kJobLockFileId = 2;
 // How long a host keeps a job's files after the last was opened, or its daemon has started.
 inline constexpr Duration kDefaultJobFileLifetime = 60s;
 inline constexpr Duration kMaxJobFileLifetime = 1h;

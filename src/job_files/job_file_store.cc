@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -37,6 +38,11 @@ absl::Status CheckFileId(uint64_t file_id, bool is_published) {
   if (((file_id & kPublishedJobFileBit) != 0) == is_published) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrFormat("file_id=%016x has the wrong top bit", file_id));
+}
+
+bool IsLocked(const std::filesystem::path& path) {
+  const UniqueFd fd(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  return fd.IsValid() && flock(fd.Get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 }  // namespace
@@ -197,7 +203,9 @@ void JobFileStore::DeleteExpiredJobs(TimePoint now) {
   absl::ReleasableMutexLock lock(&mutex_);
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     const auto job = entry++;
-    if (job->second.expiry_time <= now) expired_jobs.push_back(jobs_.extract(job));
+    if (job->second.expiry_time <= now && !IsLocked(GetFilePath(job->first, kJobLockFileId))) {
+      expired_jobs.push_back(jobs_.extract(job));
+    }
   }
   lock.Release();
   for (JobMap::node_type& job : expired_jobs) DeleteJob(std::move(job));

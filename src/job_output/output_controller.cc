@@ -287,6 +287,7 @@ void OutputController::ReleaseWrittenOutputs() {
   for (; discharged_count_ < std::min(end_index, GetTaskCount()); ++discharged_count_) {
     unwritten_charge_.cost -= charges_[discharged_count_].cost;
     unwritten_charge_.stored_bytes -= charges_[discharged_count_].stored_bytes;
+    if (IsWrittenInParts(discharged_count_)) io_.ReleaseSpooledInput(discharged_count_);
   }
   if (parts_.has_value()) end_index = std::min(end_index, parts_->FindOutputOfTail());
   for (; written_count_ < end_index; ++written_count_) {

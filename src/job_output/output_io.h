@@ -62,6 +62,8 @@ class OutputIo {
   virtual void RestartOutput(size_t index, std::function<void()> on_finish) = 0;
 
   virtual void RemoveFile(const proto::JobFileName& name) = 0;
+  // The task is unlikely to run again, and can then decode its input from the start of the lane.
+  virtual void ReleaseSpooledInput(size_t task_index) = 0;
   // The task will not run again.
   virtual void ReleaseInput(size_t task_index) = 0;
 };

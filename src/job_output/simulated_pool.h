@@ -313,6 +313,7 @@ class SimulatedPool final : private OutputIo {
   }
 
   void RemoveFile(const proto::JobFileName& name) override { files_.erase(name.file_id()); }
+  void ReleaseSpooledInput(size_t /*task_index*/) override {}
   void ReleaseInput(size_t task_index) override { released_task_indexes_.insert(task_index); }
 
   std::mt19937_64 generator_;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "output/output_path.h"
 #include "storage/shared_input.h"
 #include "storage/url.h"
@@ -24,6 +26,11 @@ absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const st
 absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url) {
   FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url));
   return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });
+}
+
+bool JobStorage::HasInputWithoutLocation() {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::any_of(inputs_, [](const auto& entry) { return !entry.second.location; });
 }
 
 absl::Status JobStorage::CheckInputs() {
@@ -76,8 +83,13 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) 
   }
   proto::Location& location = input.location.emplace(input.file_version);
   if (data_path_ == DataPath::kSubmitter) location.clear_shared_file();
-  if (data_path_ != DataPath::kDirect) {
-    FF_ASSIGN_OR_RETURN(*location.mutable_job_file(), lease_.PublishFile(input.fd.Get()));
+  if (data_path_ == DataPath::kDirect) return input;
+  const absl::StatusOr<proto::JobFileName> job_file = lease_.PublishFile(input.fd.Get());
+  if (absl::IsUnavailable(job_file.status())) return job_file.status();
+  if (job_file.ok()) {
+    *location.mutable_job_file() = *job_file;
+  } else {
+    input.location.reset();  // For example, a user's FUSE mount denies access to root.
   }
   return input;
 }

@@ -35,8 +35,11 @@ class JobStorage {
   StorageAccess GetAccess() const { return {GetCredentials(), lease_.GetClient()}; }
 
   // Returns the location of the lane `name`, whose version the first call fixes. Returns nothing if
-  // only this process can read the lane, and only in order: a stream, or a URL for OpenUrlStream.
+  // only this process can read the lane, as for a stream, a URL for OpenUrlStream, or a file that
+  // the daemon does not accept.
   absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name);
+  // Returns whether ResolveInput has returned nothing for any lane.
+  bool HasInputWithoutLocation();
 
   // Each stream starts at the first byte. It must not outlive this object.
   absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(const std::string& url);

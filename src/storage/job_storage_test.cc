@@ -75,6 +75,13 @@ TEST_P(JobStorageTest, StreamsHaveNoLocation) {
   }
 }
 
+TEST_P(JobStorageTest, FileThatTheDaemonRefusesHasNoLocation) {
+  const bool needs_daemon = GetParam() != DataPath::kDirect;
+  EXPECT_NE(GetValue(storage_.ResolveInput("/sys/devices/system/cpu/online")).has_value(),
+            needs_daemon);
+  EXPECT_EQ(storage_.HasInputWithoutLocation(), needs_daemon);
+}
+
 INSTANTIATE_TEST_SUITE_P(DataPaths, JobStorageTest,
                          ::testing::Values(DataPath::kAuto, DataPath::kDirect,
                                            DataPath::kSubmitter));

@@ -3,6 +3,7 @@
 import gzip
 import random
 import subprocess
+import sys
 
 import pytest
 from local_pool import wait_until
@@ -43,6 +44,11 @@ def create_job(directory, records, compressor):
 
 def has_output(job, records):
     return job.output_path.read_text() == "".join(records)
+
+
+def count_job_file_bytes(pool):
+    sizes = subprocess.run(["stat", "-c%s", *list_job_files(pool)], capture_output=True).stdout
+    return sum(map(int, sizes.split()))
 
 
 def test_cuts_depend_neither_on_the_format_nor_on_the_data_path(shared_pool, tmp_path, records):
@@ -92,15 +98,36 @@ def test_copy_of_a_stream_is_removed_while_the_job_runs(create_pool, tmp_path, r
     member = gzip.compress("".join(records).encode(), compresslevel=0)
     process.stdin.buffer.write(member * 3)
     process.stdin.flush()
-
-    def count_job_file_bytes():
-        sizes = subprocess.run(["stat", "-c%s", *list_job_files(pool)], capture_output=True).stdout
-        return sum(map(int, sizes.split()))
-
-    wait_until(lambda: count_job_file_bytes() < 2 * len(member))
+    wait_until(lambda: count_job_file_bytes(pool) < 2 * len(member))
     error = process.communicate(timeout=300)[1]
     assert process.returncode == 0, error
     assert len(job.read_output_lines()) == 3 * RECORD_COUNT
+
+
+def test_copy_of_an_archive_is_removed_while_the_job_runs(create_pool, tmp_path, records):
+    pool = create_pool(2)
+    job = create_job(tmp_path, [*records * 6, "@last\nA\n+\nI\n"], "zstd")
+    script = """
+import os, sys, time
+names = open(sys.argv[1]).readlines()[::4]
+while "@last\\n" in names and not os.path.exists("gate"):
+    print("waiting", file=sys.stderr, flush=True)
+    time.sleep(0.1)
+print(end="".join(names))
+"""
+    job.command, job.clone_count = [sys.executable, "-c", script, "{}"], 1
+    process = pool.start_command(*job.format_arguments("--allow-split-dependence"), cwd=tmp_path)
+    (fork,) = wait_until(lambda: pool.read_json("forks"), timeout_seconds=180)
+    wait_until(
+        lambda: "waiting" in pool.run_command("logs", fork["fork_id"], check=False).stdout,
+        timeout_seconds=300,
+    )
+    # The whole copy exceeds two spool files of 8 MiB.
+    wait_until(lambda: count_job_file_bytes(pool) < 16 << 20)
+    (tmp_path / "gate").touch()
+    error = process.communicate(timeout=300)[1]
+    assert process.returncode == 0, error
+    assert len(job.read_output_lines()) == 6 * RECORD_COUNT + 1
 
 
 def test_stream_continues_while_the_submitters_daemon_is_down(create_pool, tmp_path, records):

@@ -66,6 +66,7 @@ class SegmentChunks {
       lane_reader_.emplace([this] { return lane_->ReadChunk(access_.stop_token); });
     }
     for (; decoded_chunk_count_ < first_index_ + index; ++decoded_chunk_count_) {
+      if (access_.stop_token.stop_requested()) return absl::CancelledError();
       FF_RETURN_IF_ERROR(lane_reader_->ReadChunk().status());
     }
     ++decoded_chunk_count_;

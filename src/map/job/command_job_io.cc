@@ -113,8 +113,8 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
   // With parts, a task can run again until the job ends. A stream's reads would have to stay, and
   // the task's merged files would come from another run than its output.
   const bool needs_sequential_writes =
-      !options_.is_sorted &&
-      (HasTaskFiles() || std::ranges::any_of(ListLanePaths(options_), IsStreamInput));
+      !options_.is_sorted && (HasTaskFiles() || queue_.GetStorage().HasInputWithoutLocation() ||
+                              std::ranges::any_of(ListLanePaths(options_), IsStreamInput));
   const proto::Destination destination = output_->GetDestination();
   if (output_->GetStream() == nullptr && !needs_sequential_writes &&
       queue_.GetStorage().AllowsHostWrites(destination)) {

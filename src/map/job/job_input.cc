@@ -15,6 +15,9 @@ absl::StatusOr<proto::ScanResult> ParseScanResult(const ReceivedTask& task) {
 }  // namespace
 
 absl::Status JobInput::OpenLanes() {
+  // The copies of streams and of the parent's output cannot be computed again. A job without them
+  // does not need this host's disk.
+  queue_.GetStorage().GetLease().LockLocalFiles().IgnoreError();
   FF_ASSIGN_OR_RETURN(lanes_by_input_, OpenInputLanes(options_.input_values, queue_.GetStorage()));
   FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_));
   return absl::OkStatus();

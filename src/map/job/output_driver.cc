@@ -313,6 +313,13 @@ void OutputDriver::RemoveFile(const proto::JobFileName& name) {
   std::thread([this, name] { client_.RemoveFiles({&name, 1}); }).detach();
 }
 
+void OutputDriver::ReleaseSpooledInput(size_t task_index) {
+  TaskPayload copy;  // It does not own the spool files.
+  copy.AppendPart(ShareString(payloads_[task_index].JoinParts()));
+  ReleaseInput(task_index);
+  payloads_[task_index] = std::move(copy);
+}
+
 void OutputDriver::ReleaseInput(size_t task_index) {
   // The destructors of its owners can block.
   std::thread([payload = std::move(payloads_[task_index])] {}).detach();

@@ -35,6 +35,7 @@ class OutputDriver final : private OutputIo {
                   SummaryCallback on_finish) override;
   void RestartOutput(size_t index, std::function<void()> on_finish) override;
   void RemoveFile(const proto::JobFileName& name) override;
+  void ReleaseSpooledInput(size_t task_index) override;
   void ReleaseInput(size_t task_index) override;
 
   using FileReader = std::function<absl::Status(const JobFileReadOptions&)>;
