@@ -18,7 +18,8 @@ static void WaitAtGate(const char* variable) {
 __attribute__((visibility("default"))) int ff_fork_with_attributes(
     const ff_fork_options* options, const ff_fork_attributes* attributes, ff_cluster** cluster) {
   static int call_count;
-  const bool is_first = ++call_count == 1;
+  /* The capture by `flockfork serve` has no task queue, and starts no fork. */
+  const bool is_first = attributes->task_queue != NULL && ++call_count == 1;
   __typeof__(ff_fork_with_attributes)* fork_clones = NULL;
   *(void**)&fork_clones = dlsym(RTLD_NEXT, "ff_fork_with_attributes");
   if (fork_clones == NULL) abort();
