@@ -33,6 +33,9 @@ def run_storage_job(server: S3Server, client: Client, name: str, host: str | Non
     phases = ["describe", "read"] * (input_storage != "file")
     phases += ["write", "list", "commit"] * (output_storage == "s3")
     phase = generator.choice(phases)
+    failure_cause = FAILURE_CAUSES.get(kind)
+    if kind == "error" and input_storage == "http" and phase in ("describe", "read"):
+        failure_cause = "status 400"  # An HTTP error's body is not shown, as it can have the query.
     data_path = generator.choice(["auto", "direct", "submitter"])
     scenario = generator.choice([draw_map_scenario, draw_sort_scenario])(generator, 3)
     client.record_request(name, "sort" if scenario.is_bam else "map", scenario.get_request())
@@ -53,7 +56,7 @@ def run_storage_job(server: S3Server, client: Client, name: str, host: str | Non
             host=host,
             fault=kind if is_injected.is_set() else "none",
             settings=[*storages, data_path, phase],
-            failure_cause=FAILURE_CAUSES.get(kind) if is_injected.is_set() else None,
+            failure_cause=failure_cause if is_injected.is_set() else None,
             partial_output_count=job.count_partial_outputs(),
             secrets=SECRETS,
         )

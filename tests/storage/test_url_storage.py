@@ -11,6 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from containers import create_image_directory
 from local_pool import wait_until
 from storage import storage_faults
 from storage.fault_proxy import Response, create_s3_error
@@ -91,8 +92,8 @@ def test_secrets_appear_nowhere(create_job, tmp_path):
     job.assert_success(process)
     texts.append((tmp_path / "report.json").read_text())
     fork_id = json.loads(texts[-1])["fork_id"]
-    for command in (["forks", "--json"], ["inspect", fork_id, "--json"], ["logs", fork_id]):
-        texts.append(job.pool.run_command(*command).stdout)
+    for command in ("jobs --json", "forks --json", f"inspect {fork_id} --json", f"logs {fork_id}"):
+        texts.append(job.pool.run_command(*command.split()).stdout)
     texts.append(job.pool.run_etcdctl("store0", "get", "", "--prefix", errors="replace"))
     texts += [job.pool.read_daemon_log(f"host{index}") for index in range(5)]
     assert [text for text in texts if any(secret in text for secret in SECRETS)] == []
@@ -108,6 +109,35 @@ def test_https_input_needs_a_trusted_certificate(create_job, server, tmp_path):
     job.assert_failure(job.start_map(), "certificate")
     job.variables["AWS_CA_BUNDLE"] = str(tmp_path / "certificate")
     job.assert_success(job.start_map("--data-path=direct"))
+
+
+def test_clone_in_a_container_needs_no_library_but_a_network(create_job, site, tmp_path):
+    programs = map(Path, ("/usr/bin/sed", "/usr/bin/perl"))  # The shim needs perl's libm.
+    create_image_directory(tmp_path / "image", *programs)
+    (tmp_path / "image/usr/lib64").symlink_to("lib")
+    sandbox = site.format_bubblewrap(usr_directory=tmp_path / "image/usr")
+    job = create_job(scenario=create_copy_scenario(MULTIPART_RECORD_COUNT))
+    job.pool, program = site.pool, job.scenario.command
+    job.scenario = replace(job.scenario, command=[*sandbox, *program])
+    job.assert_failure(job.start_map("--max-attempts=1"), "use --data-path submitter")
+    job.assert_success(job.start_map("--data-path=submitter"))
+    job.scenario = replace(job.scenario, command=[*sandbox, "--share-net", *program])
+    job.assert_success(job.start_map())
+    assert job.proxy.list_hosts("write") != {"host0"}
+
+
+def test_credential_process_renews_keys_that_expire(create_job, tmp_path):
+    job = create_job()
+    keys = [job.server.create_temporary_credentials() for _ in range(2)]
+    (tmp_path / "keys").write_text(json.dumps(keys[0] | {"Expiration": "2000-01-01T00:00:00Z"}))
+    (tmp_path / "new-keys").write_text(json.dumps(keys[1]))
+    command = f"cd '{tmp_path}' && cat keys && cp new-keys keys"
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = {command}\n")
+    job.variables |= NO_KEYS | {"AWS_CONFIG_FILE": f"{tmp_path}/config"}
+    storage_faults.inject_stall(job, "read")  # Renewals are at least 1 s apart.
+    job.assert_success(job.start_map())
+    commit = next(request for request in job.proxy.requests if request.get_phase() == "commit")
+    assert commit.headers["x-amz-security-token"] == keys[1]["SessionToken"]
 
 
 def test_server_without_ranges_is_a_stream_that_survives_an_interruption(create_job):
@@ -245,3 +275,25 @@ def test_worker_aborts_the_upload_of_a_lost_submitter(create_pool, tmp_path):
             pool.inject_fault("host0", action)
         wait_until(lambda: job.count_partial_outputs() == 0, timeout_seconds=120)
         assert "host0" not in job.proxy.list_hosts("abort")
+
+
+def test_detached_job_survives_its_controller_and_kill_aborts_its_upload(create_pool, tmp_path):
+    pool = create_pool(5)
+    scenario = create_copy_scenario(MULTIPART_RECORD_COUNT, clone_count=2)
+    with (
+        run_s3_server(StorageNetwork(pool)) as server,
+        create_storage_job(server, tmp_path, scenario, "http", "s3") as job,
+    ):
+        for is_killed in (True, False):
+            with block_phase(job, "write") as is_blocked:
+                output, error = job.start_map("--detach").communicate(timeout=120)
+                assert (job_id := output.strip()) and is_blocked.wait(120), error
+                records = pool.run_etcdctl("store0", "get", "", "--prefix", errors="replace")
+                assert not any(secret in records for secret in SECRETS)
+                if is_killed:
+                    pool.run_command("kill", job_id)
+                    assert job.count_partial_outputs() == 0
+                    assert job.read_output() == PREVIOUS_MAP_OUTPUT
+                else:
+                    pool.inject_fault(pool.read_json("inspect", job_id)["controller_host"], "kill")
+        job.assert_success(pool.start_command("wait", job_id))
