@@ -11,6 +11,11 @@ namespace flockfork {
 // Kills the job's last fork, if it has one. A controller can report any ID as its fork's.
 inline absl::Status KillJobFork(EtcdClient& etcd, const proto::JobSummary& job,
                                 proto::ForkRecord::KillCause cause) {
+  // Only the workers have the keys to abort a lost submitter's upload. They end by themselves.
+  if (cause != proto::ForkRecord::KILL_REQUEST && !job.is_detached() &&
+      job.output().starts_with("s3://")) {
+    return absl::OkStatus();
+  }
   ForkStore store(etcd);
   const auto fork = store.ReadMember(job.fork_id(), /*member_id=*/0, GetEtcdDeadline());
   if (absl::IsNotFound(fork.status())) return absl::OkStatus();
