@@ -31,6 +31,10 @@ Only the chosen option of each row was built. The others were rejected by reason
 | `backlog`: 10,000 queued jobs | No further process or thread. The six daemons grow by 13 MB in all, but the three etcd members by 231 MB, so the target of 100 MB in all is missed. 34 submissions a second; listed in 0.42 s |
 
 The full cohort check had no violation in 128 jobs, 264 submissions and 135 controllers, with 16 faults of hosts and one power cut.
+Neither had 100,000 seeded histories (`job_service_test --gtest_filter='Takeover*' --gtest_repeat=50`), whose controllers and storage are models.
+
+With 250,000 generated records, `jobs --json` took 3.8 s, with `--state failed` (50 rows) 0.11 s, and with `--state queued` 0.02 s. `logs` of an archived job
+took 0.05 s. An attached job waits 4.7 to 6.6 ms for its last update.
 
 ## What failed
 
