@@ -83,6 +83,7 @@ void OutputController::StartAlignTask(size_t index) {
   const bool is_repeat = outputs_[index].summary != nullptr;
   outputs_[index].state = Producer::kRunning;
   io_.RunAlignTask(index, is_repeat, [this, index, is_repeat](SharedSummary summary) {
+    if (summary->has_failure()) return StartAlignTask(index);
     if (is_repeat) {
       ++recomputed_task_count_;
     } else {

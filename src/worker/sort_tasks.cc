@@ -117,8 +117,9 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
   }
   FF_RETURN_IF_ERROR(status);
 
-  FF_ASSIGN_OR_RETURN(const JobFile file, client.CreateFile());
-  SetMinFreeDiskBytes(file.min_free_disk_bytes);
+  const absl::StatusOr<JobFile> file = client.CreateFile();
+  FF_RETURN_IF_ERROR(CheckSortFile(file.status()));
+  SetMinFreeDiskBytes(file->min_free_disk_bytes);
   const auto get_key_bound = [&request](int index, uint64_t task_index) {
     return Splitter{request.splitter_keys(index), request.splitter_task_indexes(index)}.GetKeyBound(
         task_index);
@@ -138,10 +139,10 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
       }
     }
     row += ViewBytes(ComputeDigest(row));
-    FF_RETURN_IF_ERROR(AddContext(WriteToSpoolFile(file.fd.Get(), row), kRunFileError));
+    FF_RETURN_IF_ERROR(CheckSortFile(WriteToSpoolFile(file->fd.Get(), row)));
   }
   proto::TaskSummary summary;
-  *summary.mutable_file() = file.name;
+  *summary.mutable_file() = file->name;
   return summary;
 }
 

@@ -1,6 +1,9 @@
 #include "worker/task_dispatch.h"
 
+#include <absl/strings/match.h>
+
 #include "base/random.h"
+#include "genomics/alignments/sort_format.h"
 #include "genomics/reads/task_payload.h"
 #include "guest/cluster_handle.h"
 #include "guest/malloc_ptr.h"
@@ -48,6 +51,18 @@ absl::StatusOr<std::string> ExecuteTask(const TaskContext& context, proto::TaskI
   return RunAlignTask(context, input, std::move(texts));
 }
 
+// Only the controller knows whether the job has another host.
+absl::StatusOr<std::string> ReportFullDisk(absl::StatusOr<std::string> output) {
+  const absl::Status& status = output.status();
+  if (!absl::IsUnavailable(status) || !absl::StrContains(status.message(), kSortFileError))
+    return output;
+  proto::TaskSummary summary;
+  summary.set_worker_id(GetWorkerId());
+  summary.mutable_failure()->set_message(std::string(status.message()));
+  summary.mutable_failure()->set_is_disk_full(true);
+  return summary.SerializeAsString();
+}
+
 bool HasFailed(const proto::TaskInput& input, const std::string& output) {
   proto::TaskSummary summary;
   return input.output_request_case() != proto::TaskInput::OUTPUT_REQUEST_NOT_SET &&
@@ -68,7 +83,7 @@ absl::Status CompleteTask(TaskContext context, const ff_task& task) {
       new JobFileLease({guest::GetLocalSocketPath(), job.file_token()});
   context.access = {job.credentials(), lease->GetClient()};
   context.worker_id = GetWorkerId();
-  FF_ASSIGN_OR_RETURN(const std::string output, ExecuteTask(context, input));
+  FF_ASSIGN_OR_RETURN(const std::string output, ReportFullDisk(ExecuteTask(context, input)));
   if (!job.result_key().empty() && !context.IsRedundant() && !HasFailed(input, output)) {
     AppendToResultLog(lease->GetClient(), job.result_key(), output);
   }

@@ -148,7 +148,7 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(*request.mutable_parent_output(), LoadParentOutput(input.job(), client));
     if (request.sort_step() == EncodingRequest::WRITE_RUNS) {
       absl::StatusOr<JobFile> file = client.CreateFile();
-      FF_RETURN_IF_ERROR(AddContext(file.status(), kRunFileError));
+      FF_RETURN_IF_ERROR(CheckSortFile(file.status()));
       run_file_ = *std::move(file);
       request.set_min_free_disk_bytes(run_file_->min_free_disk_bytes);
     }

@@ -44,6 +44,10 @@ def assert_has_each_read_once(text, is_random=False):
         assert len(data) == 30_000 and is_equal != is_random
 
 
+def read_bam_records(directory):
+    return subprocess.check_output(["samtools", "view", directory / "out.bam"], text=True)
+
+
 def hold_first_task(job):
     """Nothing can be written before the returned file exists."""
     gate = "        while name == 'read0' and not os.path.exists('gate'): time.sleep(0.05)\n"
@@ -97,26 +101,33 @@ def test_lost_outputs_are_computed_again(create_pool, tmp_path, output, fault, i
         wait_until(lambda: not list_job_files(pool), timeout_seconds=180)
 
 
-def test_full_disks_of_the_hosts_fail_only_a_sorted_job(create_pool, tmp_path):
-    pool = create_pool(2, disk_mib=256, settings={"min_free_disk_mib": 16})
+@pytest.mark.parametrize("clone_count", [1, 2])
+def test_full_disk_fails_only_a_sort_without_another_host(create_pool, tmp_path, clone_count):
+    pool = create_pool(clone_count + 1, disk_mib=256, settings={"min_free_disk_mib": 16})
     job = create_job(tmp_path)
-    job.clone_count = 1
+    job.clone_count = clone_count
     gate = "print('waiting', file=sys.stderr, flush=True)\n"
     gate += "while not os.path.exists('gate'): time.sleep(0.05)\nfor line in reads"
     job.command[2] = job.command[2].replace("for line in reads", gate)
     processes = [start_job(pool, job, "output"), start_job(pool, job, "out.bam", "--sort")]
 
-    def count_waiting_jobs():
-        fork_ids = [row["fork_id"] for row in pool.read_json("forks")]
-        logs = [pool.run_command("logs", fork_id, check=False).stdout for fork_id in fork_ids]
+    def count_waiting_clones():
+        logs = [
+            pool.run_command("logs", row["fork_id"], clone_id, check=False).stdout
+            for row in pool.read_json("forks")
+            for clone_id in range(1, clone_count + 1)
+        ]
         return sum("waiting" in log for log in logs)
 
-    wait_until(lambda: count_waiting_jobs() == 2, timeout_seconds=180)
+    wait_until(lambda: count_waiting_clones() == 2 * clone_count, timeout_seconds=180)
     pool.inject_fault("host1", "fill-disk")
     (tmp_path / "gate").touch()
     errors = [process.communicate(timeout=180)[1] for process in processes]
-    assert [process.returncode for process in processes] == [0, 1], errors
+    assert [process.returncode for process in processes] == [0, clone_count == 1], errors
     assert_has_each_read_once(job.output_path.read_text())
+    if clone_count > 1:
+        assert_has_each_read_once(read_bam_records(tmp_path))
+        return
     assert "data_directory of a clone's host: no space" in errors[1]
     assert "min_free_disk_mib is 16" in errors[1]
     assert not list(tmp_path.glob("out.bam*")) and not list(tmp_path.glob(".flockfork-*"))
@@ -139,5 +150,4 @@ def test_lost_runs_are_computed_again_during_the_alignment(create_pool, tmp_path
     gate_path.touch()
     _, stderr = process.communicate(timeout=180)
     assert process.returncode == 0, stderr
-    view_command = ["samtools", "view", tmp_path / "out.bam"]
-    assert_has_each_read_once(subprocess.check_output(view_command, text=True))
+    assert_has_each_read_once(read_bam_records(tmp_path))

@@ -7,6 +7,7 @@
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 
 #include <array>
 #include <csignal>
@@ -110,6 +111,9 @@ absl::Status EncoderProcess::WaitForExit() {
       absl::StrReplaceAll(absl::StripAsciiWhitespace({buffer.data(), error_bytes}), {{"\n", "; "}});
   if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == EXIT_FAILURE) {
     return absl::FailedPreconditionError(errors);
+  }
+  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == EX_UNAVAILABLE) {
+    return absl::UnavailableError(errors);
   }
   return absl::UnknownError(absl::StrCat("flockfork-encode ", DescribeWaitStatus(wait_status),
                                          errors.empty() ? "" : ": ", errors));

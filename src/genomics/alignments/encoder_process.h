@@ -34,7 +34,7 @@ class EncoderProcess {
   bool IsInputOpen() const;
 
   // Call it at the end of the output. FailedPrecondition is an error that another run cannot cure.
-  // Succeeds if no encoder was started.
+  // Unavailable is one of this host. Succeeds if no encoder was started.
   absl::Status WaitForExit();
 
   // Call these after WaitForExit.

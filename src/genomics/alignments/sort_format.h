@@ -22,8 +22,14 @@ using SortKey = uint64_t;
 // A run has one key sample for this many uncompressed bytes.
 inline constexpr uint64_t kSampleIntervalBytes = 256 << 10;
 
-inline constexpr char kRunFileError[] =
+inline constexpr char kSortFileError[] =
     "--sort cannot write to the data_directory of a clone's host";
+
+// Turns the failure to write a file of the sort into Unavailable: another host can have space.
+inline absl::Status CheckSortFile(const absl::Status& status) {
+  return status.ok() ? status
+                     : absl::UnavailableError(AddContext(status, kSortFileError).message());
+}
 
 // A run is a sorted part of one task's records. In the task's job file, it is an array of RunBlock
 // followed by one zstd frame for each block.

@@ -1,5 +1,7 @@
 // flockfork-encode converts the output of one task, from standard input to standard output. It is a
 // program of its own, so that htslib never shares an address space with the user's program.
+#include <sysexits.h>
+
 #include <array>
 #include <iostream>
 
@@ -172,5 +174,6 @@ int main() {
   hts_set_log_level(HTS_LOG_ERROR);
   const absl::Status status = flockfork::EncodeTaskOutput();
   if (!status.ok()) std::cerr << status.message() << '\n';
+  if (absl::IsUnavailable(status)) return EX_UNAVAILABLE;
   return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -84,7 +84,7 @@ absl::Status RunWriter::WriteRun() {
   proto::SortedRun& location = *summary_.add_runs();
   location.set_offset(std::exchange(file_bytes_, file_bytes_ + run.size()));
   location.set_block_count(blocks.size());
-  return AddContext(WriteToSpoolFile(kRunFileFd, run), kRunFileError);
+  return CheckSortFile(WriteToSpoolFile(kRunFileFd, run));
 }
 
 void RunWriter::SampleKeys() {

@@ -40,6 +40,7 @@ OutputDriver::OutputDriver(const OutputOptions& options, JobQueue& queue, JobSta
                            OutputEncoding& encoding, OutputSink& sink,
                            OutputAssembler::TaskConsumer consume_task)
     : is_sorted_(options.is_sorted),
+      max_clone_count_(options.clone_count),
       queue_(queue),
       state_(state),
       sink_(sink),
@@ -103,6 +104,10 @@ TaskCallback OutputDriver::MakeTaskCallback(std::string description, SummaryCall
       return queue_.FailJob(absl::DataLossError(description + " has returned an invalid summary"));
     }
     summary->set_host(std::string(task.run.host_name));
+    if (summary->failure().is_disk_full()) {
+      if (const absl::Status status = HandleFullDisk(*summary); !status.ok())
+        return queue_.FailJob(status);
+    }
     if (!summary->failure().unreachable_hosts().empty()) {
       return StartThread([=, this] {
         FindSeparatedHosts(client_, *summary->mutable_failure());
@@ -130,6 +135,17 @@ absl::StatusOr<SharedSummary> OutputDriver::TryRead(const FileReader& read_files
     if (!absl::IsUnavailable(status)) return status;
     std::this_thread::sleep_for(kReadRetryInterval);  // The queue limits the wait for the daemon.
   }
+}
+
+absl::Status OutputDriver::HandleFullDisk(const proto::TaskSummary& report) {
+  const size_t clone_count = state_.ReadValue(&JobProgress::fork).clone_count;
+  const absl::MutexLock lock(&mutex_);
+  full_hosts_.insert(report.host());
+  if (full_hosts_.size() >= std::min(clone_count, max_clone_count_)) {
+    return absl::FailedPreconditionError(report.failure().message());
+  }
+  ExcludeWorker(report.worker_id());
+  return absl::OkStatus();
 }
 
 // Nothing reads sorted runs before the last alignment task has finished. Those of a lost host

@@ -47,11 +47,14 @@ class OutputDriver final : private OutputIo {
   TaskCallback MakeTaskCallback(std::string description, SummaryCallback on_finish);
   // Returns null if `read_files` succeeds, or else the summary that names the lost files.
   absl::StatusOr<SharedSummary> TryRead(const FileReader& read_files);
+  // Gives up the worker of `report`. Fails if all clones of the job have had a full disk.
+  absl::Status HandleFullDisk(const proto::TaskSummary& report);
   void ProbeHosts();
   void AnnounceUpload();
   std::string DescribeTask(size_t task_index) const;
 
   const bool is_sorted_;
+  const size_t max_clone_count_;
   JobQueue& queue_;
   JobState& state_;
   OutputSink& sink_;
@@ -65,6 +68,7 @@ class OutputDriver final : private OutputIo {
   OutputController controller_;
   std::deque<TaskPayload> payloads_;
   std::map<size_t, int> loss_counts_;  // By task.
+  std::set<std::string> full_hosts_;
   int max_silent_loss_count_ = 8;
   std::map<std::string, proto::JobFileName> last_run_files_;  // By host.
 };
