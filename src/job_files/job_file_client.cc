@@ -160,7 +160,8 @@ absl::Status JobFileClient::RunRead(ReadCall& call, const JobFileReadOptions& op
 
   const std::string& host = call.request.hosts(0);
   if (reply->error_code() != 0) {
-    call.losses.unreachable_hosts.insert(host);
+    // DataLoss is the answer of a host that cannot read a published file.
+    if (!absl::IsDataLoss(GetReplyStatus(*reply))) call.losses.unreachable_hosts.insert(host);
     return absl::DataLossError(
         absl::StrCat("cannot read the job's files on ", host, ": ", reply->error_message()));
   }

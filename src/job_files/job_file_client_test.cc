@@ -150,6 +150,15 @@ TEST_F(JobFileTest, LeasePublishesAgainAfterARestartAndDeletesOnAllHosts) {
   EXPECT_TRUE(WaitUntil([&] { return is_empty(directory_.GetPath() / "c"); }));
 }
 
+TEST_F(JobFileTest, ReadErrorOfAPublishedFileIsNoOutage) {
+  const std::string path = directory_.GetPath() / "input";
+  const UniqueFd fd(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const proto::JobFileName name = GetValue(client_.PublishFile(fd.Get(), 1));
+  JobFileLosses losses;
+  EXPECT_TRUE(absl::IsDataLoss(MakeClient("b").ReadFile(name, {.losses = &losses}).status()));
+  EXPECT_TRUE(losses.unreachable_hosts.empty());
+}
+
 TEST_F(JobFileTest, RefusesToPublishKernelFilesAndDevices) {
   for (const char* path : {"/proc/self/stat", "/dev/zero", "/"}) {
     const UniqueFd fd(open(path, O_RDONLY | O_CLOEXEC));

@@ -175,7 +175,9 @@ absl::Status JobFileStore::ReadExtents(const std::string& job_name,
     const auto buffer = std::span(data).subspan(data_bytes, read.sizes(index));
     const auto byte_count =
         ReadFullyAt(fd->Get(), read.offsets(index), std::as_writable_bytes(buffer));
-    if (!byte_count.ok() && (file_id & kPublishedJobFileBit) != 0) return byte_count.status();
+    if (!byte_count.ok() && (file_id & kPublishedJobFileBit) != 0) {
+      return absl::DataLossError(byte_count.status().message());
+    }
     if (!byte_count.ok() || (*byte_count < buffer.size() && !read.allows_short_read())) {
       reply.add_missing_file_ids(file_id);
     }

@@ -15,13 +15,15 @@ inline bool IsHttpUrl(const std::string& name) {
 
 inline bool IsUrl(const std::string& name) { return IsS3Url(name) || IsHttpUrl(name); }
 
-// Returns an HTTP URL without its user, password, query and fragment, and any other name unchanged.
+// Returns a URL without its user, password, query and fragment, and a path or an S3 URL unchanged.
 inline std::string RedactUrl(const std::string& name) {
-  if (!IsHttpUrl(name)) return name;
   std::string url = name.substr(0, name.find_first_of("?#"));
-  const size_t authority_start = url.find("//") + 2;
+  if (IsS3Url(name) || !absl::StrContains(url, "://")) return name;
+  const size_t authority_start = url.find("://") + 3;
   const size_t user_end = url.rfind('@', url.find('/', authority_start));
-  if (user_end != std::string::npos) url.erase(authority_start, user_end + 1 - authority_start);
+  if (user_end != std::string::npos && user_end >= authority_start) {
+    url.erase(authority_start, user_end + 1 - authority_start);
+  }
   return url;
 }
 

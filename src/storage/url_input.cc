@@ -14,6 +14,7 @@
 namespace flockfork {
 namespace {
 
+constexpr int kOk = 200;
 constexpr int kPartialContent = 206;
 constexpr int kPreconditionFailed = 412;
 constexpr int kRangeNotSatisfiable = 416;
@@ -21,6 +22,11 @@ constexpr uint64_t kStreamRangeBytes = uint64_t{8} << 20;
 
 absl::Status AddInputName(const absl::Status& status, const proto::Location& location) {
   return AddContext(status, "cannot read input " + location.name());
+}
+
+// Other successful statuses, such as 202 for a file that is not ready, have none of its bytes.
+bool HasContent(const HttpResponse& response) {
+  return response.status_code == kOk || response.status_code == kPartialContent;
 }
 
 absl::Status MakeChangeError() {
@@ -41,8 +47,8 @@ absl::Status CheckResponse(const proto::Location& location, const HttpResponse& 
   if (response.status_code == kPreconditionFailed || response.status_code == kRangeNotSatisfiable) {
     return MakeChangeError();
   }
-  if (location.has_s3_object()) return CheckS3Response(response, credentials);
-  if (response.IsSuccess()) return absl::OkStatus();
+  if (location.has_s3_object()) FF_RETURN_IF_ERROR(CheckS3Response(response, credentials));
+  if (HasContent(response)) return absl::OkStatus();
   // The body can repeat the URL's query.
   const bool is_denied = response.status_code == 401 || response.status_code == 403;
   return absl::FailedPreconditionError(absl::StrCat(
@@ -62,7 +68,7 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
   FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
   description.has_private_server = response.has_private_server;
   if (response.status_code == kRangeNotSatisfiable ||
-      (response.IsSuccess() && response.GetHeader("content-length") == "0")) {
+      (response.status_code == kOk && response.GetHeader("content-length") == "0")) {
     description.supports_ranges = true;  // It is empty.
     return absl::OkStatus();
   }
@@ -105,7 +111,7 @@ absl::Status FetchRange(const proto::Location& location, uint64_t offset,
                : response.GetHeader("last-modified") != location.last_modified()) {
     return MakeChangeError();
   }
-  const bool is_whole = destination.size() == location.size_bytes() && response.status_code == 200;
+  const bool is_whole = destination.size() == location.size_bytes() && response.status_code == kOk;
   const std::string expected_range = absl::StrCat("bytes ", range, "/", location.size_bytes());
   if (received_bytes == destination.size() &&
       (is_whole || response.GetHeader("content-range") == expected_range)) {
@@ -180,7 +186,8 @@ class UrlStream final : public InputStream {
     const StorageAccess access = GetAccess(stop_token);
     FF_ASSIGN_OR_RETURN(HttpRequest request,
                         MakeGetRequest(description_.location, access.credentials));
-    request.consume_body = [&](const HttpResponse&, uint64_t offset, std::string_view bytes) {
+    request.consume_body = [&](const HttpResponse& reply, uint64_t offset, std::string_view bytes) {
+      if (!HasContent(reply)) return false;
       if (offset == 0) received = {};
       const std::string_view repeated_bytes = bytes.substr(0, delivered.size_bytes - offset);
       received.AddBytes(repeated_bytes);

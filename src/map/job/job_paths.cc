@@ -54,6 +54,15 @@ std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
 
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options) {
   std::vector<std::string> names = ListLanePaths(options);
+  for (const std::string& name : names) {
+    // As a path, it would appear with its secrets in the error and in the job's record.
+    const size_t scheme_end = name.find("://");
+    if (scheme_end != std::string::npos && !IsUrl(name) && access(name.c_str(), F_OK) != 0) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "a URL of --input must start with s3://, http:// or https://, not '%s://'",
+          name.substr(0, scheme_end)));
+    }
+  }
   for (const std::string& name : {options.output_path, options.report_path}) {
     if (IsHttpUrl(name)) {
       return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
