@@ -199,6 +199,7 @@ void OutputDriver::ExcludeWorker(uint64_t worker_id) {
 }
 
 void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallback on_finish) {
+  mutex_.AssertHeld();
   if (task_index == 0) AnnounceUpload();
   if (is_repeat && ++loss_counts_[task_index] > max_silent_loss_count_) {
     std::cerr << absl::StrFormat(
@@ -281,6 +282,7 @@ void OutputDriver::LoadOutput(LoadedOutput output, std::function<void(LoadedOutp
 }
 
 void OutputDriver::AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) {
+  mutex_.AssertHeld();
   StartThread([this, output = std::move(output), task_count = payloads_.size(),
                on_finish]() mutable -> absl::Status {
     absl::StatusOr<std::string> literal =
@@ -330,6 +332,7 @@ void OutputDriver::RemoveFile(const proto::JobFileName& name) {
 }
 
 void OutputDriver::ReleaseSpooledInput(size_t task_index) {
+  mutex_.AssertHeld();
   TaskPayload copy;  // It does not own the spool files.
   copy.AppendPart(ShareString(payloads_[task_index].JoinParts()));
   ReleaseInput(task_index);
@@ -337,6 +340,7 @@ void OutputDriver::ReleaseSpooledInput(size_t task_index) {
 }
 
 void OutputDriver::ReleaseInput(size_t task_index) {
+  mutex_.AssertHeld();
   // The destructors of its owners can block.
   std::thread([payload = std::move(payloads_[task_index])] {}).detach();
 }

@@ -66,7 +66,7 @@ class OutputDriver final : private OutputIo {
   absl::Mutex mutex_;
   ConditionVariable changed_;
   OutputController controller_;
-  std::deque<TaskPayload> payloads_;
+  std::deque<TaskPayload> payloads_ ABSL_GUARDED_BY(mutex_);
   std::map<size_t, int> loss_counts_;  // By task.
   std::set<std::string> full_hosts_;
   int max_silent_loss_count_ = 8;
