@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kSampleCount = 63;
 constexpr Duration kSelectionInterval = 20ms;
 // Scheduling noise delays any run by this much.
+// A write is mostly slow because the storage is busy, which a repeat makes worse.
+constexpr Duration kMinExpectedWriteTime = 3s;
 constexpr Duration kMinExpectedTime = 50ms;
 constexpr Duration kMinRepeatedExpectedTime = 250ms;
 // The size of smaller inputs says nothing about the time of their tasks.
@@ -251,7 +253,7 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
         (static_cast<double>(task.input_bytes) + kFixedCostBytes) /
         (static_cast<double>(statistics.median.input_bytes) + kFixedCostBytes);
     Duration expected_time = std::max(
-        kMinExpectedTime,
+        task.task_class.kind == TaskKind::kWrite ? kMinExpectedWriteTime : kMinExpectedTime,
         duration_cast<Duration>(statistics.median.turnaround_time *
                                 (statistics.samples.empty() ? 1 : std::max(size_ratio, 1.0))));
     // A task that is slow or crashes everywhere must not occupy every worker.

@@ -2,7 +2,9 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <map>
+#include <thread>
 
 #include "job_output/stored_bytes.h"
 #include "storage/destination.h"
@@ -39,6 +41,22 @@ class UnreachableHosts {
   TimePoint expiry_time_ ABSL_GUARDED_BY(mutex_);
 };
 
+ABSL_CONST_INIT std::atomic<int> upload_count = 0;
+
+// MinIO deletes a part if a repeated upload of it is cancelled at its end. So an upload that has
+// begun continues when its task becomes redundant.
+absl::StatusOr<proto::PartReceipt> WriteWholePart(const proto::WriteRequest& request,
+                                                  std::string_view bytes, StorageAccess access) {
+  const int added_count = request.destination().has_s3_upload() ? 1 : 0;
+  if (added_count > 0 && std::exchange(access.stop_token, {}).stop_requested())
+    return absl::CancelledError();
+  upload_count += added_count;
+  auto receipt =
+      WritePart(request.destination(), request.part_index(), request.offset(), bytes, access);
+  upload_count -= added_count;
+  return receipt;
+}
+
 absl::StatusOr<proto::TaskSummary> RunRequest(const proto::TaskInput& input,
                                               const StorageAccess& access,
                                               const JobFileReadOptions& options) {
@@ -47,9 +65,7 @@ absl::StatusOr<proto::TaskSummary> RunRequest(const proto::TaskInput& input,
   const proto::WriteRequest& request = input.write();
   FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPart(request, *access.job_files, options));
   proto::TaskSummary summary;
-  FF_ASSIGN_OR_RETURN(
-      *summary.mutable_receipt(),
-      WritePart(request.destination(), request.part_index(), request.offset(), bytes, access));
+  FF_ASSIGN_OR_RETURN(*summary.mutable_receipt(), WriteWholePart(request, bytes, access));
   return summary;
 }
 
@@ -73,6 +89,13 @@ absl::StatusOr<proto::TaskSummary> RunOutputTask(const proto::TaskInput& input,
   proto::TaskSummary summary;
   *summary.mutable_failure() = DescribeFailure(result.status(), losses);
   return summary;
+}
+
+void WaitForUploads(Duration timeout) {
+  for (const TimePoint deadline = Clock::now() + timeout;
+       upload_count > 0 && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(5ms);
+  }
 }
 
 void StoreLargeFields(proto::TaskSummary& summary, const JobFileClient& client,

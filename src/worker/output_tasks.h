@@ -14,4 +14,7 @@ absl::StatusOr<proto::TaskSummary> RunOutputTask(const proto::TaskInput& input,
 void StoreLargeFields(proto::TaskSummary& summary, const JobFileClient& client,
                       std::optional<JobFile> file = {});
 
+// Lets the redundant uploads of this process end before it does.
+void WaitForUploads(Duration timeout);
+
 }  // namespace flockfork

@@ -14,13 +14,15 @@
 #include "system/available_memory.h"
 #include "system/cpu_share.h"
 #include "system/procfs.h"
+#include "worker/output_tasks.h"
 #include "worker/slot_policy.h"
 #include "worker/task_dispatch.h"
 
 namespace flockfork {
 namespace {
 
-constexpr Duration kLoadInterval = 50ms;  // /proc/stat counts in steps of 10 ms.
+constexpr Duration kExitTimeout = 1500ms;  // A clone has 2 s to exit.
+constexpr Duration kLoadInterval = 50ms;   // /proc/stat counts in steps of 10 ms.
 
 // Returns the sum over the cores in the affinity mask.
 double ReadIdleSeconds() {
@@ -87,7 +89,10 @@ class Worker {
     ff_task task;
     const int result = ff_claim_task(cluster_, &task, /*timeout_ms=*/-1);
     // Not exit(3): the program's buffers and exit handlers belong to the tasks' processes.
-    if (result == 0) _exit(EXIT_SUCCESS);
+    if (result == 0) {
+      WaitForUploads(kExitTimeout);
+      _exit(EXIT_SUCCESS);
+    }
     if (result < 0) map_protocol::PrintErrorAndExit(absl::UnknownError(ff_get_last_error()));
     const absl::MutexLock lock(&mutex_);
     ++running_count_;

@@ -23,7 +23,7 @@ def test_output_equals_a_plain_run(shared_pool, tmp_path, index_directory, input
         job.assert_tasks_equal_standalone_runs()
 
 
-def test_each_lane_of_several_read_groups_equals_a_plain_run(shared_pool, tmp_path, index_directory):
+def test_each_read_group_equals_a_plain_run(shared_pool, tmp_path, index_directory):
     job = MapJob(tmp_path, [*get_aligner_command("bwa", index_directory), "-K30000"], MATES[:1])
     expected_rows = [line.split("\t")[:5] for line in job.run_standalone() if line[0] != "@"]
     shutil.copy(tmp_path / job.input_names[0], tmp_path / "lane2")
