@@ -62,11 +62,14 @@ FileMode GetFileMode(const proto::TaskInput& input) {
 // A worker serves one job, so it reads this text once.
 absl::StatusOr<std::string> LoadParentOutput(const proto::JobSettings& job,
                                              const JobFileClient& client) {
-  static absl::Mutex mutex(absl::kConstInit);
-  static auto* const text = new absl::StatusOr<std::string>;
-  const absl::MutexLock lock(&mutex);
-  if (!text->ok()) *text = LoadBytes(job.parent_output(), client, {.timeout = 1min});
-  return *text;
+  struct Cache {
+    absl::Mutex mutex;
+    absl::StatusOr<std::string> text ABSL_GUARDED_BY(mutex);
+  };
+  static auto* const cache = new Cache;
+  const absl::MutexLock lock(&cache->mutex);
+  if (!cache->text.ok()) cache->text = LoadBytes(job.parent_output(), client, {.timeout = 1min});
+  return cache->text;
 }
 
 // One run of the program. The destructor kills its process.

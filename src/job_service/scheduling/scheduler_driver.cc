@@ -166,13 +166,11 @@ absl::Status SchedulerDriver::RunAction(const JobAction& action) const {
     return CallHost(context_, action.host_name, &Stub::StartController, reference, kCallTimeout)
         .status();
   }
-  auto kill_cause = proto::ForkRecord::ABANDONED;
   // Tasks do not need etcd, so a job whose daemon has only lost its lease continues.
   if (const auto host = context_.hosts.FindKnownHost(action.host_name, GetEtcdDeadline());
       host.ok()) {
     const auto reply = CallHost(context_, *host, &Stub::NotifyController, reference, kProbeTimeout);
     if (reply.ok() && reply->has_controller()) return absl::AbortedError("its daemon answers");
-    if (!absl::IsDeadlineExceeded(reply.status())) kill_cause = proto::ForkRecord::TASK_QUEUE_ENDED;
   }
   const auto end_job = [&](StoredJob& job) {
     if (job.revision != action.revision || job.has_controller) return absl::CancelledError();
@@ -186,7 +184,8 @@ absl::Status SchedulerDriver::RunAction(const JobAction& action) const {
   FF_ASSIGN_OR_RETURN(
       const StoredJob job,
       JobStore(context_.etcd).UpdateJob(action.job_id, /*lease_id=*/0, end_job, GetEtcdDeadline()));
-  return KillJobFork(context_.etcd, job.record.summary(), kill_cause);
+  // The job may have committed its output, so the fork's outcome is unknown too.
+  return KillJobFork(context_.etcd, job.record.summary(), proto::ForkRecord::ABANDONED);
 }
 
 absl::Status SchedulerDriver::WakeStandbys() const {
