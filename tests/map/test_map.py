@@ -621,10 +621,8 @@ def test_loss_of_submitting_host_fails_job(create_pool, tmp_path, action):
     exit_status, stderr = finish_process(process)
     assert exit_status == 1 and "the submitting host" in stderr
     job.assert_no_output_remains()
-    # On a local pool, the command kills its fork through another daemon. The clones of an isolated
-    # host give up before that.
-    expected_state = "unknown" if action == "isolate" else "failed"
-    wait_until(lambda: pool.read_json("forks")[0]["state"] == expected_state)
+    # The pool frees the hosts before the command gives up, and cannot know its outcome.
+    wait_until(lambda: pool.read_json("forks")[0]["state"] == "unknown")
 
 
 def test_terminal_shows_progress_bar(shared_pool, tmp_path):
