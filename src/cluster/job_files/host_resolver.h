@@ -4,6 +4,7 @@
 
 #include <future>
 #include <map>
+#include <optional>
 
 #include "base/status.h"
 #include "base/time.h"
