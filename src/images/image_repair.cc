@@ -58,7 +58,11 @@ absl::Status ImageRepair::RunPass(const std::stop_token& stop_token) {
   int move_count = 0;
   for (auto& [image_id, image] : images_) {
     if (!image.move.valid()) continue;
-    if (image.move.wait_for(0s) == std::future_status::ready) status.Update(image.move.get());
+    if (image.move.wait_for(0s) == std::future_status::ready) {
+      const absl::Status move_status = image.move.get();
+      image.failure_count = move_status.ok() ? 0 : image.failure_count + 1;
+      status.Update(move_status);
+    }
     if (image.move.valid()) ++move_count;
   }
   FF_ASSIGN_OR_RETURN(auto entries, GetImageCatalog(context_).ListEntries(GetEtcdDeadline()));
@@ -89,19 +93,22 @@ absl::Status ImageRepair::RunPass(const std::stop_token& stop_token) {
 
 void ImageRepair::StartMoveIfDue(const ImageCatalog::Entry& entry, const LiveHosts& hosts,
                                  ImageState& image, const std::stop_token& stop_token) {
+  std::vector<std::function<absl::Status()>> due_moves;
   for (const MoveReason reason : {MoveReason::kLoss, MoveReason::kDrain}) {
     for (const proto::ResultReference& part : ListParts(entry.record)) {
       for (const std::string& name : part.record().replica_hosts()) {
         if (reason == MoveReason::kLoss
                 ? IsReplicaLost(part, name, hosts, image.replicas[{part.key().clone_id(), name}])
                 : hosts.contains(name) && hosts.at(name).is_draining()) {
-          image.move = std::async(std::launch::async, MoveReplica, std::cref(context_), entry, part,
-                                  name, reason, stop_token);
-          return;
+          due_moves.emplace_back(std::bind_front(MoveReplica, std::cref(context_), entry, part,
+                                                 name, reason, stop_token));
         }
       }
     }
   }
+  if (due_moves.empty()) return;
+  // A move that always fails must not exclude the image's other moves.
+  image.move = std::async(std::launch::async, due_moves[image.failure_count % due_moves.size()]);
 }
 
 bool ImageRepair::IsReplicaLost(const proto::ResultReference& part, const std::string& host_name,

@@ -28,6 +28,7 @@ class ImageRepair {
   struct ImageState {
     std::map<std::pair<uint32_t, std::string>, ReplicaState> replicas;  // By part and host name.
     std::future<absl::Status> move;                                     // Valid while it runs.
+    size_t failure_count = 0;  // Since the last successful move.
   };
 
   void StartMoveIfDue(const ImageCatalog::Entry& entry, const LiveHosts& hosts, ImageState& image,

@@ -26,7 +26,10 @@ class ReplicatedFile {
       return context_.results.ReadResult(image_id_, /*clone_id=*/0, GetFile(), offset, destination);
     };
     absl::StatusOr<size_t> size_bytes = read_replicas();
-    return !size_bytes.ok() && UpdateReplicaHosts() ? read_replicas() : size_bytes;
+    if (!size_bytes.ok() && UpdateReplicaHosts()) size_bytes = read_replicas();
+    if (!absl::IsDataLoss(size_bytes.status())) return size_bytes;
+    return AddContext(size_bytes.status(),
+                      "the stored image is lost; run `flockfork serve --detach --replace`");
   }
 
  private:

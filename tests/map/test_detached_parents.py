@@ -174,6 +174,18 @@ def test_drain_moves_replicas_and_names_attached_parents(create_pool, tmp_path_f
     wait_until(lambda: "host0" not in client.list_replicas(image_id))
 
 
+def test_lost_image_fails_its_jobs_and_blocks_no_drain(create_pool, tmp_path):
+    client = DetachedClient(create_pool(3), tmp_path)
+    host_names = list(client.list_replicas(client.detach_parent()))
+    for action in ("kill", "wipe"):
+        client.pool.inject_fault(",".join(host_names), action)
+    client.wait_for_replicas(0)
+    wait_until(lambda: "serve --detach --replace" in read_error(client.start_job()))
+    client.pool.run_command("drain", host_names[0])
+    client.detach_parent("--replace", host=host_names[1])
+    client.wait_for_replicas(2)
+
+
 def test_full_disks_refuse_the_parent_and_keep_nothing(create_pool, tmp_path):
     pool = create_pool(2, disk_mib=512)
     client = DetachedClient(pool, tmp_path)
