@@ -19,6 +19,22 @@ std::string DescribeRecord(const proto::ParentRecord& record) {
   return absl::StrFormat("the resident parent \"%s\" on %s", record.name(), record.host().name());
 }
 
+// The name of `record` can have been replaced or removed since its read. In the second case, the
+// result is empty.
+absl::StatusOr<proto::ParentStatus> DescribeCurrentImage(const ImageService& images,
+                                                         ParentCatalog& catalog,
+                                                         proto::ParentRecord record) {
+  while (IsDetached(record)) {
+    absl::StatusOr<proto::ParentStatus> parent = DescribeDetachedParent(images, record);
+    if (!absl::IsNotFound(parent.status())) return parent;
+    FF_ASSIGN_OR_RETURN(const ParentCatalog::Entry entry,
+                        catalog.ReadEntry(record.owner_uid(), record.name(), GetEtcdDeadline()));
+    if (entry.record.image_id() == record.image_id()) return parent;
+    record = entry.record;
+  }
+  return proto::ParentStatus();
+}
+
 }  // namespace
 
 absl::Status MakeNameInUseError(const proto::ParentRecord& holder) {
@@ -68,8 +84,8 @@ absl::StatusOr<std::vector<proto::ParentStatus>> ParentDirectory::ListParents(
   std::vector<absl::Status> statuses(records.size());
   RunInParallel(records.size(), kConcurrentProbeCount, [&](size_t index) {
     const proto::ParentRecord& record = records[index];
-    auto parent =
-        IsDetached(record) ? DescribeDetachedParent(*context_.images, record) : ProbeParent(record);
+    auto parent = IsDetached(record) ? DescribeCurrentImage(*context_.images, catalog_, record)
+                                     : ProbeParent(record);
     if (IsDetached(record)) statuses[index] = parent.status();
     if (parent.ok()) parents[index] = *std::move(parent);
   });
