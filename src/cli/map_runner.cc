@@ -40,9 +40,11 @@ proto::JobSummary DescribeNewJob(const MapArguments& arguments) {
   summary.set_output(RedactUrl(arguments.options.output_path).substr(0, PATH_MAX));
   std::error_code error;
   summary.set_working_directory(std::filesystem::current_path(error));
+  std::vector<std::string> words = arguments.program.command;
+  std::ranges::transform(words, words.begin(), RedactUrl);
   const std::string command = arguments.parent_name.has_value()
                                   ? "--parent " + *arguments.parent_name
-                                  : absl::StrJoin(arguments.program.command, " ");
+                                  : absl::StrJoin(words, " ");
   summary.set_command(command.substr(0, kMaxRecordedCommandBytes));
   return summary;
 }

@@ -86,6 +86,28 @@ def test_attached_job_ends_by_a_kill_or_with_its_process(site, state):
     assert [row["state"] for row in site.list_jobs(sample)] == [state]
 
 
+def test_kill_deletes_the_partial_output_without_the_input_directory(site):
+    sample, _ = site.create_gated_sample()
+    input_directory = sample.input_path.parent / "inputs"
+    input_directory.mkdir()
+    sample.input_path = sample.input_path.rename(input_directory / "reads.fq")
+    job_id = site.submit_job(sample)
+    site.wait_until_running(sample)
+    wait_until(lambda: list_temporary_files(sample))
+    shutil.rmtree(input_directory)
+    site.run_command("kill", job_id)
+    assert not list_temporary_files(sample)
+    assert json.loads(sample.report_path.read_text())["job_id"] == job_id
+
+
+def test_record_has_no_secret_of_a_url_in_the_command(site):
+    sample = site.create_sample()
+    sample.input_path = "ftp://user:SECRET@127.0.0.1/reads.fq?signature=SECRET"
+    site.run_map(sample, "--", site.aligner_path, sample.input_path, check=False)
+    (row,) = wait_until(lambda: site.list_jobs(sample))
+    assert row["command"].endswith("ftp://127.0.0.1/reads.fq") and "SECRET" not in str(row)
+
+
 def test_job_key_starts_one_job_until_that_is_killed(site):
     sample, gate_path = site.create_gated_sample()
     with ThreadPoolExecutor() as executor:

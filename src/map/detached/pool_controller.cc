@@ -106,16 +106,34 @@ int EndAttachedJob(const proto::JobRecord& record, JobRecorder& recorder) {
   return EXIT_SUCCESS;
 }
 
+// A cleanup needs only the directory of the staging file: those of the inputs can have been
+// deleted. Omits the report if its directory fails the check.
+absl::Status CheckDirectories(const proto::ControllerOrder& order, MapOptions& options) {
+  proto::Destination destination;
+  destination.ParseFromString(order.record().artifacts().destination());
+  const std::filesystem::path output_path = destination.shared_file().real_path();
+  for (const proto::JobPath& path : order.spec().paths()) {
+    absl::Status status = CheckJobPath(path);
+    if (status.ok()) continue;
+    const std::filesystem::path directory = GetJobDirectory(path);
+    if (!order.record().has_ending_state() || directory == output_path.parent_path()) return status;
+    if (directory == ResolveOutputPath(options.report_path).value_or("").parent_path()) {
+      options.report_path.clear();
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
                                        const MapOptionParser& parse_options) {
   const proto::JobSpec& spec = order.spec();
-  for (const proto::JobPath& path : spec.paths()) FF_RETURN_IF_ERROR(CheckJobPath(path));
   umask(spec.umask());
-  // Only merged files have relative paths, and those have been checked.
+  // Only merged files have relative paths, and CheckDirectories checks those.
   std::error_code error;
   std::filesystem::current_path(order.record().summary().working_directory(), error);
   FF_ASSIGN_OR_RETURN(MapOptions options,
                       parse_options({spec.arguments().begin(), spec.arguments().end()}));
+  FF_RETURN_IF_ERROR(CheckDirectories(order, options));
   proto::StorageCredentials credentials;
   credentials.ParseFromString(spec.storage_credentials());
   options.credentials = std::make_shared<CredentialSource>(credentials);
