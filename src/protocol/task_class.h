@@ -18,4 +18,8 @@ struct TaskClass {
   }
 };
 
+// Starts the reason with which flockfork-worker returns a task before it exits because of its host.
+// That exit counts against none of its other tasks.
+inline constexpr char kHostFaultPrefix[] = "flockfork-worker leaves its host: ";
+
 }  // namespace flockfork

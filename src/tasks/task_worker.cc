@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
+#include "protocol/task_class.h"
 #include "rpc/channel_pool.h"
 #include "store/fork_store.h"
 #include "store/host_directory.h"
@@ -23,9 +24,6 @@ constexpr Duration kReconnectInterval = 100ms;
 constexpr Duration kQueueHostTimeout = 20s;
 // Longer than the lease of a host that has stopped.
 constexpr Duration kPartitionTimeout = 5s;
-// A clone of a standalone queue that exits this soon after it has returned a task with a reason
-// cannot work on its host. Its other tasks are not the cause.
-constexpr Duration kHostFaultExitTimeout = 2s;
 
 }  // namespace
 
@@ -226,8 +224,9 @@ absl::Status TaskWorker::FailTask(uint64_t task_id, RunFailure failure, std::str
   FF_RETURN_IF_ERROR(FindHeldTask(task_id).status());
   held_tasks_.erase(task_id);
   changed_.NotifyAll();
-  if (failure == RunFailure::kReturned && !reason.empty() && hello_.queue_id != 0) {
-    host_fault_deadline_ = Clock::now() + kHostFaultExitTimeout;
+  if (failure == RunFailure::kReturned && reason.starts_with(kHostFaultPrefix)) {
+    reason = reason.substr(std::size(kHostFaultPrefix) - 1);
+    has_host_fault_ = true;
   }
   SendFailure(task_id, failure, reason);
   return absl::OkStatus();
@@ -250,7 +249,7 @@ bool TaskWorker::HasRefusedOutput() {
 
 bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
   const absl::MutexLock lock(&mutex_);
-  if (Clock::now() < host_fault_deadline_) held_tasks_.clear();
+  if (has_host_fault_) held_tasks_.clear();
   const auto tasks = std::exchange(held_tasks_, {});
   const bool had_ended = std::exchange(has_ended_, true);
   for (const auto& [task_id, task] : tasks) {

@@ -94,7 +94,7 @@ class TaskWorker : private TaskStream::Handler {
   // that comes too late, so that a clone which polls rarely gets its tasks.
   Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
   bool has_output_after_last_claim_ ABSL_GUARDED_BY(mutex_) = false;
-  TimePoint host_fault_deadline_ ABSL_GUARDED_BY(mutex_);
+  bool has_host_fault_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;

@@ -9,6 +9,7 @@
 #include "guest/malloc_ptr.h"
 #include "job_files/job_file_lease.h"
 #include "job_output/result_log.h"
+#include "protocol/task_class.h"
 #include "worker/output_tasks.h"
 #include "worker/task_input.h"
 #include "worker/task_runner.h"
@@ -99,7 +100,9 @@ absl::Status RunTask(const TaskContext& context, const ff_task& task) {
   ff_task_failure failure = FF_TASK_CRASHED;
   if (absl::IsCancelled(status) || absl::IsUnavailable(status)) failure = FF_TASK_RETURNED;
   if (absl::IsFailedPrecondition(status)) failure = FF_TASK_FATAL;
-  ff_fail_task(context.cluster, task.id, failure, std::string(status.message()).c_str());
+  const std::string reason =
+      absl::StrCat(absl::IsUnavailable(status) ? kHostFaultPrefix : "", status.message());
+  ff_fail_task(context.cluster, task.id, failure, reason.c_str());
   return absl::IsUnavailable(status) ? status : absl::OkStatus();
 }
 
