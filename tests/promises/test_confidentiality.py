@@ -28,6 +28,8 @@ def test_pages_are_encrypted_and_reach_no_other_host(
 ):
     pool = create_pool(4, transport=transport, settings={"transport.compression": "off"})
     hosts = ["host1", "host2", "host3"]
+    # Otherwise host3 can become the spare for a slow host, and get pages without being a member.
+    pool.environment["FLOCKFORK_CLONE_HOSTS"] = "host1,host2"
     command = [sys.executable, "-c", CAPTURE_PROGRAM]
     captures = [
         pool.start_command("local", "exec", host, "--", *command, tmp_path / host) for host in hosts
