@@ -49,9 +49,7 @@ std::string GetJsonText(const nlohmann::json& object, const char* key) {
 }  // namespace
 
 void RemoveCredentialVariables() {
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}) {
-    unsetenv(name);
-  }
+  for (const char* name : kCredentialVariables) unsetenv(name);
 }
 
 absl::StatusOr<std::shared_ptr<CredentialSource>> CredentialSource::Load(

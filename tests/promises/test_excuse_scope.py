@@ -314,3 +314,40 @@ def test_fault_after_the_start_deadline_excuses_no_overtaking(describe_cause):
 def test_fault_excuses_no_error_of_another_call(kind, member, error_number):
     calls = ([describe_event(kind, member, result=-n)] for n in (errno.ECONNRESET, error_number))
     assert_boundary("check_errors", [*describe_fork(), PARENT_LOSS], *calls)
+
+
+def test_overtaking_is_judged_by_the_host_of_the_first_attempt():
+    def describe_newer_job(first_host, last_host):
+        events = describe_job("newer", hosts=[last_host], times=(40, 40))
+        (clone,) = events[-1]["report"]["members"]
+        clone["earlier_attempts"] = [describe_attempt(first_host, times=(40, 40))]
+        return events
+
+    events = [SETTINGS | FULL_POOL_SETTINGS]
+    events += describe_job("older", times=(0, 60), clone_hosts=["a"])
+    jobs = describe_newer_job("c", "a"), describe_newer_job("a", "c")
+    assert_boundary("check_queue_order", events, *jobs)
+
+
+@pytest.mark.parametrize("kind", ["join", "kill", "read_result"])
+@pytest.mark.parametrize("action", ["fill-disk", "kill-snapshots"])
+def test_reachable_parent_host_excuses_no_failure_of_a_repeatable_call(kind, action):
+    call = describe_event(kind, 0, result=-errno.ETIMEDOUT, call_time=40)
+    faults = ([describe_fault("parent", name, (39, 49))] for name in ("pause", action))
+    assert_boundary("check_errors", [*describe_fork(), call], *faults)
+
+
+@pytest.mark.parametrize(
+    "host, action, times",
+    [
+        ("submitter", "pause", (99, 101)),
+        ("submitter", "pause", (40, 45)),
+        ("submitter", "fill-disk", (96, 101)),
+        ("a", "pause", (96, 101)),
+    ],
+)
+def test_outcome_is_unknown_only_if_the_submitter_has_lost_its_lease(host, action, times):
+    events = describe_job("job")
+    events[-1]["report"]["state"] = "unknown"
+    faults = describe_fault("submitter", "pause", (96, 101)), describe_fault(host, action, times)
+    assert_boundary("check_job_state", events, *([fault] for fault in faults))

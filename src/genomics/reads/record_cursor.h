@@ -43,7 +43,9 @@ class RecordCursor {
   }
 
   // Considers only the records since the last cut.
-  bool HasRecordsOfEarlierLane() const { return !records_.lane_ranges.empty(); }
+  bool HasRecordsOfEarlierLane() const {
+    return !records_.lane_ranges.empty() && records_.lane_ranges[0].lane_index < range_.lane_index;
+  }
 
   // Cuts before the record found, or at the end of the input.
   Records CutRecords();
