@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Flockfork VERSION 0.6.0 LANGUAGES C CXX ASM)
+project(Flockfork VERSION 0.5.0 LANGUAGES C CXX ASM)
 
 option(FLOCKFORK_BUILD_TESTS "Build unit tests and test guests" ON)
 option(FLOCKFORK_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
@@ -43,9 +43,6 @@ find_package(PkgConfig REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
-# scripts/install-dependencies.sh unpacks the headers, and installs no link named libhts.so.
-find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib REQUIRED)
-find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 if(FLOCKFORK_BUILD_TESTS)
   find_package(GTest REQUIRED)
   enable_testing()

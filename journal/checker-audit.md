@@ -2,7 +2,7 @@
 
 By a reviewer (a model) that wrote neither the rules nor the fixes, at 6c03aaf. It only read: no test was run, and no
 proposed change was tried. What remains of a bug is taken from its developer's notes and its journal file. Promises were
-compared with 78147a4 in `docs/reference/guarantees.md` and the header only. The renamed scripts of `tests/known_bugs`, the rewritten
+compared with 78147a4 in `docs/guarantees.md` and the header only. The renamed scripts of `tests/known_bugs`, the rewritten
 fault schedules and the bodies of most new tests were not reviewed.
 
 [strict-checker.md](strict-checker.md#state-of-each-entry) says what has changed since the audit, and what remains. The text below is unchanged.

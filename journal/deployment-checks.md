@@ -20,7 +20,7 @@ Afterwards the demo, and the unit and pool stages of `scripts/test.sh`, passed t
 ## The package under systemd
 
 Five hosts, each a copy of the root with systemd as PID 1 of its own PID, mount, cgroup and network
-namespaces, on one bridge. They followed `docs/guides/operations.md`. Each check ran once, and none is in the
+namespaces, on one bridge. They followed `docs/operations.md`. Each check ran once, and none is in the
 suite. The cgroups had no controllers, so `CPUWeight` and `TasksMax` had no effect.
 
 | Check | Outcome |

@@ -36,26 +36,6 @@ Neither had 100,000 seeded histories (`job_service_test --gtest_filter='Takeover
 With 250,000 generated records, `jobs --json` took 3.8 s, with `--state failed` (50 rows) 0.11 s, and with `--state queued` 0.02 s. `logs` of an archived job
 took 0.05 s. An attached job waits 4.7 to 6.6 ms for its last update.
 
-## The runs for release 0.6.0
-
-Four cores of the busy machine. `takeover`, with jobs of 4.6 to 4.8 s. Seconds that the fault adds:
-
-| Output | Kill | Pause |
-|---|---|---|
-| Sorted BAM | 4.0, 2.1, 3.9 | 6.7, 6.4, 2.2 |
-| Marked CRAM | 2.4, 4.1, 4.3 | 5.5, 3.3, 3.0 |
-| Sorted BAM, paused at 75% | | 5.3, 3.9, 5.0, 3.5, 6.3 |
-
-So 3 of 17 runs missed the target of 6 s. The replacement takes 2.3 to 3.3 s, which is the lease, and the successor forks within 0.1 s. The rest is the lost host's tasks and
-the unfinished ones of all hosts, at up to 1.5 s each. I had guessed that the successor waits for the paused host's result log, but it does not.
-All these faults came before the merge, so the replay of finished merges was not measured.
-
-The cohort check again had no violation, in 128 jobs, 282 submissions and 138 controllers. [The backlog](queued-job-memory.md) takes 198 MB.
-
-**One of 100,572 seeded histories fails**, seed 36572. Its job is killed, and all four controllers that should clean up crash. The job then ends with
-"its partial output can remain", and the staging file stays. The limit is deliberate, since `kill` would otherwise wait forever for a storage that refuses the deletion.
-But that file is not fenced either. `kill` reported success in this case, and now fails with the job's reason. The simulator's assertion is unchanged.
-
 ## What failed
 
 - A successor replayed none of 18 tasks. With `--data-path auto`, each task also names a job file of its controller, so its key differed.

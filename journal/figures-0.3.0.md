@@ -252,7 +252,7 @@ are for the uncompressed bytes.
 
 ## Recovery
 
-The commands are in [guarantees](../docs/reference/guarantees.md).
+The commands are in [guarantees](../docs/guarantees.md).
 
 | Promise check on a local pool of 9 hosts, four pools at once, 5 minutes | Forks | Faults | Restarts | Takeovers | Violations |
 |---|---|---|---|---|---|

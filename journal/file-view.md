@@ -1,6 +1,6 @@
 # The file view
 
-A clone had its parent's memory and its host's files. [docs/reference/files.md](../docs/reference/files.md) describes the result; this page has the options.
+A clone had its parent's memory and its host's files. [docs/files.md](../docs/files.md) describes the result; this page has the options.
 
 ## Mounts
 
@@ -46,7 +46,7 @@ a loaded 32-vCPU machine with Linux 7.3:
 
 ## Speed
 
-The final figures are in [docs/performance.md](../docs/performance.md). Three targets are missed. Ratios of `import pandas` to its local time, from single runs on a loaded machine:
+The final figures are in [docs/performance.md](../docs/performance.md#served-files). Three targets are missed. Ratios of `import pandas` to its local time, from single runs on a loaded machine:
 
 | | Warm | Warm, 1.3 ms | Cold, 1.3 ms |
 |---|---|---|---|

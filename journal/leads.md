@@ -86,6 +86,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `rstore`, last run | `ff_fork` aborts under Clang's ThreadSanitizer; a long copy on a host whose previous evacuation failed may still be restarted | Seen without a script; by reading |
 | `rsqlite` | On Python 3.10, `map` hangs beside threads that attach, close and vacuum SQLite databases; `vfs=unix-excl` raises `disk I/O error` | Seen twice; seen once. Not investigated |
 | `core`, final history | A new `map` job failed with "requested lease not found", about 7 s after the last TCP reset of its host, on a busy machine | Fixed: [expired_lease_fails_new_fork](bugs/expired_lease_fails_new_fork.md) |
+| Test suite | `test_parent_continues_while_its_daemon_is_stopped[all_threads]` timed out after 60 s on 3ed1059, under load | Seen once; 46 further runs passed. Whether the system or the test is at fault is unknown. The leader thread's new robust mutex is not ruled out |
 | `rcluster` | An ordered queue that spills to a full disk progresses slowly | Seen twice |
 
 ## Entries without a script

@@ -1,7 +1,7 @@
 # `map` on the file view
 
 Tasks had their host's files. So the shim logged each call, a tracer followed programs without it, the command compared
-checksums, and the worker emulated a writable file system. With the [file view](../docs/reference/files.md), the change deleted 3,152
+checksums, and the worker emulated a writable file system. With the [file view](../docs/files.md), the change deleted 3,152
 lines of `src` and `cmake`, and added 754. The shim's share is 1,238 and 102.
 
 | Question | Option | Outcome |

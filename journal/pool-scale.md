@@ -241,19 +241,3 @@ The three seeds gave 4,050, 2,090 and 2,850 forks per hour. No fork failed.
 startup pages. But two runs had medians of 157 and 159 ms with that change, and 160 and 179 ms without it. The restore step takes 88 to
 105 ms of that. In single runs on a busy machine it took 76 to 87 ms against 31 to 62 ms in 0.3.0, but with 2 clones only 9 to 11 against
 7 to 9 ms. Their profile shows `madvise`, huge-page faults and page copies, which now precede the start on 64 hosts that share the cores.
-
-## What would limit a pool of 10,000 hosts
-
-Flockfork has run with at most 1,024 daemons. These are extrapolations, in the order in which they
-would matter.
-
-| Limit | Why | Remedy |
-|---|---|---|
-| Lease renewals | Every host renews a 3 s lease at etcd's leader once per second, so the leader's idle load is linear in the pool's size. etcd 3.4 also delays renewals behind slow writes, so a leader that is short of disk bandwidth expires many leases at once, and forks wait until the hosts have registered again | A longer lease, which slows failure detection; or liveness by gossip, with etcd recording only changes |
-| One etcd cluster for all forks | Each clone writes its member key twice, and once per barrier. In a fork that uses barriers, every host watches those writes | Several pools, or fork records sharded over several clusters |
-| The host list | A coordinator reads and ranks every host, and watches the list for a minute afterwards. An outage of many hosts is sent to every watcher | Rank a random sample |
-| Connections | Coordinators rarely meet the same hosts again, so most forks pay one TLS handshake per clone | Run parents on few hosts; session resumption |
-| The janitor | One elected daemon repairs replicas and applies retention for the whole pool | Partition its work by fork ID |
-| Multicast groups | Each running fork takes one group in every switch on its paths | `transport.fan_out = "relay"` |
-
-Page traffic does not depend on the pool's size: it stays among the hosts of one fork.

@@ -238,7 +238,7 @@ An [earlier failure under ThreadSanitizer](bugs/pages_take_over_8_seconds_under_
 
 ## Results of the first narrowing
 
-**The full check of docs/reference/guarantees.md was not completed**, in either form. It needs several hours, and the machine's 32 cores were shared, at a
+**The full check of docs/guarantees.md was not completed**, in either form. It needs several hours, and the machine's 32 cores were shared, at a
 load average of 100 to 600. Instead, 59 single episodes ran while the system and the rules changed, as
 `python3 -m promises local DIRECTORY --seed SEED --transport T --profile P --forks 1 --accelerate-disk-audit`.
 Seed `b` had `--hosts 7 --jobs 5 --image-mib 24`. Seed `f` had 6 hosts for 12 s, and waited for the periodic disk audit, which deleted five files.

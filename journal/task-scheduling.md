@@ -3,7 +3,7 @@
 ## Problem
 
 With one slice per clone, a host lost late doubled a job, one host at 10 Mbit/s turned 12 s into 256 s, and a hung clone
-was never replaced. The target is at most 10% for one bad host of 64, without a spare. [docs/guides/tasks.md](../docs/guides/tasks.md)
+was never replaced. The target is at most 10% for one bad host of 64, without a spare. [docs/tasks.md](../docs/tasks.md)
 has the chosen rules. The alternatives below were rejected by argument, not by measurement.
 
 ## Repeats

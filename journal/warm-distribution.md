@@ -11,7 +11,7 @@ With host images, three costs of the transport remained.
 
 ## Decisions
 
-[The protocol](../src/transport/README.md#warm-hosts) has the rules. These options were rejected on paper:
+[The protocol](../docs/protocol.md#warm-hosts) has the rules. These options were rejected on paper:
 
 | Option | Why not |
 |---|---|

@@ -1,6 +1,5 @@
 # `cmake --build BUILD --target package` writes BUILD/flockfork_VERSION_amd64.deb.
 install(FILES flockfork-store.service flockforkd.service DESTINATION lib/systemd/system)
-install(FILES prometheus-alerts.yml DESTINATION share/flockfork)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/flockfork)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
   DESTINATION share/doc/flockfork)
@@ -16,16 +15,14 @@ function(add_manual_page name section document summary)
 endfunction()
 
 find_program(LOWDOWN_PATH lowdown REQUIRED)
-add_manual_page(flockfork 1 reference/commands.md "inspect and control forks and hosts")
-add_manual_page(flockfork-map 1 reference/map.md "spread an aligner's reads over many hosts")
-add_manual_page(flockfork-serve 1 guides/resident-parents.md "keep an index loaded for later jobs")
-add_manual_page(libflockfork 3 reference/api.md "fork a running process onto many hosts")
-add_manual_page(flockforkd.toml 5 reference/settings.md "settings of a Flockfork host")
-add_manual_page(flockfork-map-output 7 reference/map-output.md "output formats and files of flockfork map")
-add_manual_page(flockfork-map-filters 7 reference/map-filters.md "filters of flockfork map")
-add_manual_page(flockfork-map-programs 7 reference/map-programs.md "programs that flockfork map can run")
-add_manual_page(flockfork-store 8 guides/operations.md "the supervisor of a pool's etcd member")
-add_manual_page(flockforkd 8 guides/operations.md "the daemon of a Flockfork host")
+add_manual_page(flockfork 1 commands.md "inspect and control forks and hosts")
+add_manual_page(flockfork-map 1 map.md "spread an aligner's reads over many hosts")
+add_manual_page(flockfork-serve 1 resident-parents.md "keep an index loaded for later jobs")
+add_manual_page(libflockfork 3 api.md "fork a running process onto many hosts")
+add_manual_page(flockfork-map-output 7 map-output.md "output formats and files of flockfork map")
+add_manual_page(flockfork-map-programs 7 map-programs.md "programs that flockfork map can run")
+add_manual_page(flockfork-store 8 operations.md "the supervisor of a pool's etcd member")
+add_manual_page(flockforkd 8 operations.md "the daemon of a Flockfork host")
 
 # cpack rewrites this file, so it must not be created by `sudo cmake --install`.
 if(NOT EXISTS ${PROJECT_BINARY_DIR}/install_manifest.txt)

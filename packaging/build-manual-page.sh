@@ -4,9 +4,7 @@
 # Usage: packaging/build-manual-page.sh DOCUMENT NAME.SECTION.gz SUMMARY VERSION
 set -euo pipefail
 
-page_name=$(basename "$2" .gz)
-name=${page_name%.*}
-section=${page_name##*.}
+IFS=. read -r name section _ <<<"$(basename "$2")"
 # The title becomes the description's heading, sections move up a level, and links become text.
 # Diagrams become ASCII, which any locale can show. Hyphenation would split options and paths.
 {

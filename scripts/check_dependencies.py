@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-TABLE_PATH = "docs/internals/architecture.md"
+TABLE_PATH = "docs/architecture.md"
 CODE_DIRECTORIES = ("bench", "examples", "proto", "python", "scripts", "src", "tests")
 MAX_FILE_COUNT = 45
 

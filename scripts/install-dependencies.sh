@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing, and for the tests some of conda-forge's.
+# Installs the Debian 12 packages that are missing, and for the tests conda-forge's Apptainer and MinIO.
 #
 # Usage: scripts/install-dependencies.sh [--no-test-tools]
 #
@@ -21,10 +21,10 @@ test_packages=(
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
-  bcftools cutadapt fastp picard-tools samblaster seqkit seqtk trimmomatic
+  fastp seqtk
   glusterfs-client glusterfs-server python3-boto3
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
-  acl bubblewrap ca-certificates e2fsprogs kmod procps prometheus qemu-system-x86 strace systemd
+  acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   curl git isal lz4 man-db zstd
 )
 
@@ -50,15 +50,14 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# Installs $1, which Debian 12 lacks, from the conda-forge packages in the other arguments.
-# The program's name follows the last hyphen of $1.
+# Installs the program $1, which Debian 12 lacks, from conda-forge's package $2.
 install_conda_program() {
   local prefix=/usr/local/lib/flockfork-$1 micromamba_path
-  if [[ -x $prefix/bin/${1##*-} ]] || command -v "$1" >/dev/null; then return; fi
+  if [[ -x $prefix/bin/$1 ]] || command -v "$1" >/dev/null; then return; fi
   # --quiet would also suppress the errors.
   if micromamba_path=$(command -v micromamba) &&
     run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
-      --override-channels --channel conda-forge "${@:2}" >/dev/null; then
+      --override-channels --channel conda-forge "$2" >/dev/null; then
     return
   fi
   echo "$0: $1 is not in PATH, and micromamba is missing or has failed, so the tests with" \
@@ -71,7 +70,7 @@ install_debian_packages() {
     is_installed "$package" || missing_packages+=("$package")
   done
   new_server_packages=()
-  for package in etcd-server munge prometheus slurmctld slurmd; do
+  for package in etcd-server munge slurmctld slurmd; do
     is_installed "$package" || new_server_packages+=("$package")
   done
   # libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers
@@ -105,5 +104,4 @@ install_debian_packages
 if [[ ${1-} != --no-test-tools ]]; then
   install_conda_program apptainer apptainer
   install_conda_program minio minio-server
-  install_conda_program openmp-python python=3.12 scikit-learn 'libopenblas=*=openmp*' llvm-openmp
 fi

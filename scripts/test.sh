@@ -148,18 +148,18 @@ for stage in "${stages[@]}"; do
         --test-dir build-sanitize/tests/simulator --parallel $(((FLOCKFORK_JOB_COUNT + 3) / 4))
       stages+=(simulator)
       ;;
-    emulated) start_background_job emulated-long "" scripts/emulator/run-tests.sh long ;;
+    emulated)
+      start_background_job emulated-long "" scripts/emulator/run-tests.sh long
+      # The shards end at different times, so later batch jobs do not wait for them.
+      start_background_job emulated-short "$last_batch_job" \
+        nice -n 19 scripts/emulator/run-tests.sh short
+      ;;
   esac
 done
 
 failed_stages=()
 for stage in "${stages[@]}"; do
   echo "=== $stage: started at $SECONDS s"
-  # These emulators take half of the memory. Beside a pool's tests, its hosts would evict images.
-  if [[ $stage == emulated ]]; then
-    start_background_job emulated-short "$last_batch_job" \
-      nice -n 19 scripts/emulator/run-tests.sh short
-  fi
   # As part of a condition, the stage would run with errexit ignored.
   set +o errexit
   (set -o errexit && "run_${stage}_stage")

@@ -15,7 +15,6 @@ from map_jobs import build_indexes
 
 LOG_TAIL_LINE_COUNT = 25
 LOG_HOST_LIMIT = 12
-LOG_OFFSETS_KEY = pytest.StashKey[dict[Path, int]]()
 
 _running_pools: list[LocalPool] = []
 
@@ -98,24 +97,13 @@ def index_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
-def _list_log_paths() -> Iterator[Path]:
-    for local_pool in _running_pools:
-        yield from sorted(local_pool.directory.glob("host*/log"))[:LOG_HOST_LIMIT]
-
-
-@pytest.hookimpl(tryfirst=True)  # type: ignore[misc]
-def pytest_runtest_setup(item: pytest.Item) -> None:
-    item.stash[LOG_OFFSETS_KEY] = {path: path.stat().st_size for path in _list_log_paths()}
-
-
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # pluggy has no annotations.
-def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
-    """Adds the last lines that each daemon has logged during a failed test to its report."""
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    """Adds the end of each daemon's log to the report of a failed test."""
     report = (yield).get_result()
     if not report.failed:
         return
-    offsets = item.stash.get(LOG_OFFSETS_KEY, dict[Path, int]())
-    for log_path in _list_log_paths():
-        offset = offsets.get(log_path, 0)
-        if lines := log_path.read_bytes()[offset:].decode(errors="replace").splitlines():
+    for local_pool in _running_pools:
+        for log_path in sorted(local_pool.directory.glob("host*/log"))[:LOG_HOST_LIMIT]:
+            lines = log_path.read_text(errors="replace").splitlines()
             report.sections.append((str(log_path), "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks the traffic bounds of docs/internals/protocol.md on a local pool, under faults.
+"""Checks the traffic bounds of docs/protocol.md on a local pool, under faults.
 
 Each case prints a JSON line. The figures are the bytes on the hosts' links, in images, from the
 time at which the standby is complete. Needs root.

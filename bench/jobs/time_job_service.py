@@ -6,7 +6,6 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,13 +19,11 @@ READ_COUNT = 200_000
 BACKLOG_JOB_COUNT = 10_000
 
 
-def run_sorted_job(
-    site: JobSite, name: str, options: Sequence[str], fault: str = "", fault_seconds: float = 0
-) -> float:
+def run_sorted_job(site: JobSite, name: str, fault: str = "", fault_seconds: float = 0) -> float:
     commands = dict.fromkeys(range(0, READ_COUNT, 100), "sleep 16000")
-    sample = Sample(site.directory / name, READ_COUNT, commands)
+    sample = Sample(site.directory / f"{name}.bam", READ_COUNT, commands)
     start_time = time.monotonic()
-    arguments = site.format_map_arguments(sample, "--detach", "--cores=1", *options, clone_count=4)
+    arguments = site.format_map_arguments(sample, "--detach", "--cores=1", clone_count=4)
     job_id = site.run_command(*arguments).stdout.strip()
     host = site.wait_until_running(sample)["controller_host"]
     if fault:
@@ -39,29 +36,19 @@ def run_sorted_job(
     site.run_command("wait", job_id)
     seconds = time.monotonic() - start_time
     assert sample.has_correct_output()
-    report = json.loads(sample.report_path.read_text())
-    tasks = report["slices"]
+    tasks = json.loads(sample.report_path.read_text())["slices"]
     replayed_count = sum(task["commit_seconds"] < 0 for task in tasks)
-    run_counts = {kind: row["task_count"] for kind, row in report["task_kinds"].items()}
-    print(f"{name}: {seconds:.2f} s, {replayed_count} of {len(tasks)} replayed, ran {run_counts}")
+    print(f"{name}: {seconds:.2f} s, {replayed_count} of {len(tasks)} tasks replayed")
     if fault:
         site.pool.inject_fault(host, "restart")
     return seconds
 
 
 def measure_takeover(site: JobSite) -> None:
-    reference_path = site.directory / "genome.fa"
-    reference_path.write_text(">chr1\n" + f"{'ACGT' * 25}\n" * 10**6)
-    subprocess.run(["samtools", "faidx", reference_path], check=True)
-    formats: dict[str, Sequence[str]] = {
-        "bam": (),
-        "cram": ("--mark-duplicates", f"--reference={reference_path}"),
-    }
     for index in range(RUN_COUNT):
-        for suffix, options in formats.items():
-            seconds = run_sorted_job(site, f"faultless{index}.{suffix}", options)
-            for fault in ("kill", "pause"):
-                run_sorted_job(site, f"{fault}{index}.{suffix}", options, fault, 0.8 * seconds)
+        seconds = run_sorted_job(site, f"faultless{index}")
+        for fault in ("kill", "pause"):
+            run_sorted_job(site, f"{fault}{index}", fault, 0.8 * seconds)
 
 
 def measure_submitter_loss(site: JobSite) -> None:

@@ -12,4 +12,4 @@ of a `BufferedReader` whose lock an absent thread holds. That needs CPython's pr
 
 **Test.** `tests/known_bugs/scripts/buffered_reader_skips_block.sh` exits 1, and its control 0.
 
-**Outcome.** A `fork(2)` child gives the same result, so it is a [limit](../../docs/reference/guarantees.md#limits). `test_block_that_another_thread_has_read_is_skipped` shows both, and replaces the script.
+**Outcome.** A `fork(2)` child gives the same result, so it is a [limit](../../docs/guarantees.md#limits). `test_block_that_another_thread_has_read_is_skipped` shows both, and replaces the script.

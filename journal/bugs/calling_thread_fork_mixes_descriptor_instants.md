@@ -18,7 +18,7 @@ threads are now always stopped.
 The first version made the fork time out beside a thread in a long uninterruptible sleep. Such a thread cannot return to
 user mode without stopping, so the daemon waits only 0.5 s for it (`tests/state/uninterruptible_thread.c`).
 
-**Cost.** More parents are paused for the capture, with [its effects](../../docs/reference/process-state.md#effects-on-the-parent).
+**Cost.** More parents are paused for the capture, with [its effects](../../docs/process-state.md#effects-on-the-parent).
 Under a tracer, a parent whose file offset changes during the capture is refused.
 
 **Test.** `tests/state/calling_thread_offset.c`. It failed on the old code.
@@ -37,4 +37,4 @@ that seek first or use `pread`, which were right. The cost is two reads of `fdin
 (`calling_thread_fork_misses_briefly_opened_file.sh`). The latter looks like a file that a child handler has opened and positioned, which must
 work. A fork after a daemon's restart has the offsets that the retained process saw at its start, just after the `fork(2)`.
 
-**Outcome.** A `fork(2)` child gives the same result for a file that is open only during the call, so it is a [limit](../../docs/reference/guarantees.md#limits). `test_file_that_is_open_only_during_the_call_has_a_later_offset` shows both, and replaces the script.
+**Outcome.** A `fork(2)` child gives the same result for a file that is open only during the call, so it is a [limit](../../docs/guarantees.md#limits). `test_file_that_is_open_only_during_the_call_has_a_later_offset` shows both, and replaces the script.

@@ -10,7 +10,7 @@ Found by a model that read the code.
 child appends to a temporary file.
 
 A stated limit: bytes that another process changes and changes back can pass for stable
-(see `docs/reference/guarantees.md`). More passes would lower the probability, and refuse parents with a
+(see `docs/guarantees.md`). More passes would lower the probability, and refuse parents with a
 progress counter. Stopping the writers is impossible in general, and no kernel interface write-protects a file for all
 its mappings.
 

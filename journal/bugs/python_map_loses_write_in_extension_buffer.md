@@ -23,4 +23,4 @@ files. Refusing all parents with an unexplained writable descriptor would refuse
 **Test.** `test_write_into_a_cpp_stream_fails` in `tests/pool/test_python_map_parents.py` failed on the old code. The remainder is the
 expected failure `tests/known_bugs/scripts/python_map_loses_write_in_extension_buffer.sh`.
 
-**Outcome.** A `fork(2)` child gives the same result for a private buffer, so it is a [limit](../../docs/reference/guarantees.md#limits). `test_write_stays_in_the_buffer_of_native_code` shows both, and replaces the script.
+**Outcome.** A `fork(2)` child gives the same result for a private buffer, so it is a [limit](../../docs/guarantees.md#limits). `test_write_stays_in_the_buffer_of_native_code` shows both, and replaces the script.

@@ -22,4 +22,4 @@ change was dropped.
 To a client, a server that sets no timestamp gives the same answers whether an unread byte was written before or after
 the fork. Only reading every byte during the pause can tell the two apart, so no fix is left to try.
 
-**Outcome.** A `fork(2)` child gives the same result, so it is a [limit](../../docs/reference/guarantees.md#limits). `test_write_without_a_timestamp_reaches_a_clone_as_it_does_a_child` shows both, and replaces the script.
+**Outcome.** A `fork(2)` child gives the same result, so it is a [limit](../../docs/guarantees.md#limits). `test_write_without_a_timestamp_reaches_a_clone_as_it_does_a_child` shows both, and replaces the script.

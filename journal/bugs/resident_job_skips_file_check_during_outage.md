@@ -13,7 +13,7 @@ has ended, the files are compared with the submitting host's, where it has them.
 Cost: a job with unchecked files completes only once etcd has a quorum again.
 
 An ended parent's host can be lost, and its job must still finish, so its files cannot be known then. A file that the submitting host
-lacks, or of a container, is in that case compared only between the tasks. `docs/guides/resident-parents.md` says so.
+lacks, or of a container, is in that case compared only between the tasks. `docs/resident-parents.md` says so.
 
 **Test.** `test_files_are_compared_although_the_parent_does_not_answer`, seen to fail on the old code.
 The remainder is `job_of_ended_parent_accepts_outdated_file`.

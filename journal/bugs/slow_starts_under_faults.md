@@ -14,5 +14,5 @@ Admitting first would let clones exceed `memory_limit_mib`. A spare replaces a s
 take at most half of a host.
 
 **Several daemons on one machine.** Each admits up to its own `memory_limit_mib`, less what others have made resident.
-Dividing the default by the number of local hosts would refuse ordinary jobs on a local pool of 64. `docs/guides/local-pool.md`
+Dividing the default by the number of local hosts would refuse ordinary jobs on a local pool of 64. `docs/local-pool.md`
 names the setting.

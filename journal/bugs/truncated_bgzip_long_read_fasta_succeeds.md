@@ -10,6 +10,6 @@ together.
 
 **Fix.** Without the end marker, the last block must have room for the longest FASTA line or FASTQ record so far. Some
 complete files without the marker are refused too, with the command that converts them: about 1% for short reads.
-`fasta_cut_at_frame_boundary_succeeds` has a valid archive as its input, and `docs/reference/map.md` states that limit.
+`fasta_cut_at_frame_boundary_succeeds` has a valid archive as its input, and `docs/map.md` states that limit.
 
 **Test.** `RecordParserTest.RejectsBgzfWithoutEndMarkerThatHasNoRoomForAnotherRecord`. Seen to fail with 0.4.0.

@@ -6,6 +6,6 @@ now says that clones start only during the allocation and end at the first poll 
 allocation ends at once, with its command.
 
 No implementation can do better in an outage. Take two executions in which `slurmctld` stops answering this host, and in one of which the job
-is then cancelled. The host sees the same in both. `docs/guides/slurm.md` promises that clones continue for `slurm.outage_timeout_seconds` in the other, so they
+is then cancelled. The host sees the same in both. `docs/slurm.md` promises that clones continue for `slurm.outage_timeout_seconds` in the other, so they
 continue in both, as Slurm's own processes on that node do. Without an outage, any query leaves the time since its answer, so a shorter interval narrows the gap
 and cannot close it. Only a hook that Slurm waits for, such as an epilog, could. That is the site's configuration, and was not built.

@@ -1,5 +1,5 @@
 # C-5: a constant clone list, and elastic lists that grow
 
 An error of wording. An elastic fork returns before it has clones, so its list cannot be constant. The header and
-`docs/reference/guarantees.md` say "unless the fork is elastic", and that list is exact at each moment
+`docs/guarantees.md` say "unless the fork is elastic", and that list is exact at each moment
 (`check_elastic_clone_list`).

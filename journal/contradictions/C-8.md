@@ -10,4 +10,4 @@ The statement cannot hold beside two other promises of 0.4.0. One execution show
 So one side had to give way. Keeping the general statement would fail `map --max-attempts 1` at the loss of its only host, which a third promise
 forbids. Giving the replacement a new ID would keep its words, but run the same code from the fork instant a second time, which is all that a
 user of `max_attempts` 1 wants to exclude. Both cases need a program that uses tasks, whose runs can repeat even without a fault. For every other program
-the statement holds. The header and `docs/reference/guarantees.md` name the two cases.
+the statement holds. The header and `docs/guarantees.md` name the two cases.

@@ -1,6 +1,6 @@
 # P6: read groups and the input's form
 
-`docs/reference/guarantees.md` says that the output does not depend on the form of the input. `docs/reference/map.md` says that the cuts, and so
+`docs/guarantees.md` says that the output does not depend on the form of the input. `docs/map.md` says that the cuts, and so
 bwa's output, depend on the lanes if the job has several read groups.
 
 Both hold. Such a command needs one lane for each `--read-group`, and a record's lane selects its `RG` tag. So the lanes are

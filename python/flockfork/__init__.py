@@ -1,4 +1,4 @@
-"""Forks the Python process, with all its memory, onto other hosts. See docs/guides/python.md."""
+"""Forks the Python process, with all its memory, onto other hosts. See docs/python.md."""
 
 from .cluster import Cluster, Member, MemberState, fork, register_clone_hook
 from .errors import (

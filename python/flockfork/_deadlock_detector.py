@@ -4,61 +4,36 @@ import _thread
 import contextlib
 import errno
 import os
-import re
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
-
-_Canceller = Callable[[str], None]
 
 _SAMPLE_INTERVAL_SECONDS = 2.0
 _SYS_FUTEX = "202"
 _FUTEX_PRIVATE_FLAG = 128
-_MAX_NAME_COUNT = 8
+_MESSAGE = (
+    "deadlock: every thread of the clone waits for another; one cause is a lock, queue or future "
+    "that depends on another thread of the parent"
+)
 _is_signal_pending = False
-_message = ""
 
 
-def list_other_threads() -> list[str]:
-    """Returns their names."""
-    names = []
-    for directory in Path("/proc/self/task").iterdir():
-        with contextlib.suppress(OSError):  # The thread has exited.
-            if not directory.samefile("/proc/thread-self"):
-                names.append((directory / "comm").read_text(errors="replace").strip())
-    return names
-
-
-def _describe_deadlock(absent_thread_names: list[str]) -> str:
-    names = sorted({re.sub(r"[-_ ]?\d+$", "", name) for name in absent_thread_names})
-    return (
-        "deadlock: every thread of the clone waits for another, and it lacks the parent's other "
-        f"threads ({', '.join(names[:_MAX_NAME_COUNT])}); use a lock, a queue or a library with a "
-        "thread pool, such as Polars, only in the items or after map, or call flockfork.fork, "
-        "whose clones have all threads"
-    )
-
-
-def start_deadlock_detector(absent_thread_names: list[str], cancel_task: _Canceller) -> None:
+def start_deadlock_detector() -> None:
     """In the main thread of a clone. The detector's thread is unknown to the threading module."""
-    global _message
-    _message = _describe_deadlock(absent_thread_names)
     if signal.getsignal(signal.SIGRTMAX) not in (signal.SIG_DFL, _raise_deadlock):
         return
     signal.signal(signal.SIGRTMAX, _raise_deadlock)
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     with contextlib.suppress(RuntimeError):  # The user is at the limit on threads.
-        arguments = (_thread.get_ident(), _list_signal_handlers(), cancel_task)
-        _thread.start_new_thread(_watch_threads, arguments)
+        _thread.start_new_thread(_watch_threads, (_thread.get_ident(), _list_signal_handlers()))
     signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
 
 
 def _raise_deadlock(*arguments: object) -> NoReturn:
     global _is_signal_pending
     _is_signal_pending = False
-    raise OSError(errno.EDEADLK, _message)
+    raise OSError(errno.EDEADLK, _MESSAGE)
 
 
 def _read_switch_counts() -> list[list[str]] | None:
@@ -87,9 +62,7 @@ def _list_signal_handlers() -> list[object]:
     return [signal.getsignal(number) for number in range(1, signal.NSIG)]
 
 
-def _watch_threads(
-    main_thread_id: int, inherited_handlers: list[object], cancel_task: _Canceller
-) -> None:
+def _watch_threads(main_thread_id: int, inherited_handlers: list[object]) -> None:
     global _is_signal_pending
     previous_counts = None
     while True:
@@ -100,8 +73,7 @@ def _watch_threads(
         # An item that has installed a handler may be waiting for its signal.
         if counts and counts == previous_counts and _list_signal_handlers() == inherited_handlers:
             if _is_signal_pending:  # Native code has resumed its wait.
-                os.write(2, _message.encode() + b"\n")
-                cancel_task(_message)
+                os.write(2, _MESSAGE.encode() + b"\n")
                 os.abort()
             _is_signal_pending = True
             signal.pthread_kill(main_thread_id, signal.SIGRTMAX)

@@ -117,7 +117,6 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_close_tasks": (c_int, c_void_p),
     "ff_claim_task": (c_int, c_void_p, POINTER(Task), c_int),
     "ff_complete_task": (c_int, c_void_p, c_uint64, c_void_p, c_size_t),
-    "ff_fail_task": (c_int, c_void_p, c_uint64, c_int, c_char_p),
     "ff_receive_task_run": (
         c_int, c_void_p, POINTER(Task), POINTER(c_size_t), POINTER(TaskRun), c_int
     ),

@@ -3,7 +3,6 @@
 import ctypes
 import logging
 import math
-import os
 import posix
 import time
 import warnings
@@ -22,7 +21,6 @@ _FIRST_REPORT_DELAY_SECONDS = 1.0
 _REPORT_INTERVAL_SECONDS = 60.0
 _MAX_QUEUE_TIMEOUT_SECONDS = 1e9
 _MAX_MEMORY_MIB = 1 << 28
-_MAX_PROCESS_COUNT = 256
 
 
 @dataclass(frozen=True)
@@ -37,7 +35,6 @@ class ForkRequest:
     core_count: int
     memory_mib: int
     clone_hosts: str
-    processes_per_clone: int | None
     scratch_views: list[memoryview]
     flags: int = 0
     file_time_ns: int = 0
@@ -47,15 +44,7 @@ class ForkRequest:
             raise ValueError(f"clone_count={self.clone_count} must be at least 1")
         if self.queue_timeout is not None and self.queue_timeout < 0:
             raise ValueError(f"queue_timeout={self.queue_timeout} must not be negative")
-        if self.processes_per_clone not in (None, *range(1, _MAX_PROCESS_COUNT + 1)):
-            raise ValueError(
-                f"processes_per_clone={self.processes_per_clone} must be 1 to {_MAX_PROCESS_COUNT}"
-            )
         check_range("memory_mib", self.memory_mib, _MAX_MEMORY_MIB)
-
-    def estimate_processes_per_clone(self) -> int:
-        """Assumes that the clones' hosts have as many cores as this one."""
-        return self.processes_per_clone or self.core_count or len(os.sched_getaffinity(0))
 
     def fork_clones(
         self,

@@ -18,7 +18,6 @@ from ._item_failure import ItemFailure
 from ._library import TaskQueueAddress, library
 from ._map_fork import ForkRequest, WaitReporter
 from ._map_worker import Worker
-from ._openmp_locks import OpenMpLocks
 from ._retained_process import RetainedProcess
 from ._tasks import TaskQueue
 from .cluster import Cluster, flush_standard_streams
@@ -36,8 +35,6 @@ _CONNECTION_ERRNOS = (errno.ECONNRESET, errno.ECONNREFUSED)
 _SNAPSHOT_LOSS_TEXT = "snapshot process was killed"  # From src/store/fork_state.h.
 _IGNORE_DRAIN_FLAG = 64  # From src/protocol/guest_protocol.h.
 _RESET_IF_ABANDONED_FLAG = 1 << 29  # From src/protocol/task_protocol.h.
-_WAIT_FOR_STORE_FLAG = 1 << 27  # From src/protocol/task_protocol.h.
-_STORE_OUTAGE_TEXT = "etcd is unavailable"  # From src/store/etcd/etcd_client.cc.
 
 
 class MapJob:
@@ -52,12 +49,9 @@ class MapJob:
     ) -> None:
         self.failure: ItemFailure | None = None
         self._request = request
-        self._waits_for_store = request.timeout is None and request.queue_timeout is None
         self._remaining_indices = range(len(items))
         flush_standard_streams()
-        self._worker = Worker(
-            function, items, initialize, InheritedFiles(), CloneOutput(), OpenMpLocks()
-        )
+        self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
         self._start_time_ns = time.time_ns()
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None
@@ -66,17 +60,10 @@ class MapJob:
         if not self._remaining_indices:
             return
         with contextlib.ExitStack() as resources:
-            queue = resources.enter_context(self._open_queue(ordered_window_bytes))
+            queue = resources.enter_context(TaskQueue(ordered_window_bytes))
             resources.callback(self._close_cluster)
-            while self._cluster is None:
-                try:
-                    self._fork_clones(queue.address)
-                except FlockforkError as error:
-                    if self._cluster is not None or not self._is_store_outage(error):
-                        raise
-                    _log_new_fork(error)
-                    time.sleep(_RECOVERY_INTERVAL_SECONDS)
-            self._worker.release_parent_state()
+            self._fork_clones(queue.address)
+            self._worker.files.release_files()
             yield from self._exchange_tasks(queue, WaitReporter(self._describe_wait))
 
     def run_with_recovery(self) -> _Batches:
@@ -88,7 +75,7 @@ class MapJob:
             resources = job_resources.enter_context(contextlib.ExitStack())
             self._retained_process = process
             wait_start_time = time.monotonic()
-            queue = resources.enter_context(self._open_queue(0, _RESET_IF_ABANDONED_FLAG))
+            queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
             reporter = WaitReporter(self._describe_wait)
             for restart_count in itertools.count():
                 try:
@@ -97,28 +84,22 @@ class MapJob:
                     yield from self._exchange_tasks(queue, reporter)
                     return
                 except FlockforkError as error:
-                    if error.errno not in _CONNECTION_ERRNOS and not self._is_store_outage(error):
+                    if error.errno not in _CONNECTION_ERRNOS:
                         raise
-                    _log_new_fork(error)
+                    logging.getLogger("flockfork").warning(
+                        "flockfork: %s; forking again", error.strerror
+                    )
                 # A job that has outlasted its queue timeout has started too.
                 if reporter.has_started or self._get_queue_timeout(wait_start_time) == 0:
                     wait_start_time = time.monotonic()
                 queue = self._restart_job(process, resources, wait_start_time)
                 reporter = WaitReporter(partial(process.call_method, "_describe_wait"))
 
-    def _open_queue(self, ordered_window_bytes: int, flags: int = 0) -> TaskQueue:
-        store_flag = _WAIT_FOR_STORE_FLAG if self._waits_for_store else 0
-        return TaskQueue(ordered_window_bytes, flags | store_flag)
-
-    def _is_store_outage(self, error: FlockforkError) -> bool:
-        """Returns whether etcd has caused `error`, and the job has no timeout."""
-        return self._waits_for_store and _STORE_OUTAGE_TEXT in str(error)
-
     def _fork_first_clones(self, process: RetainedProcess, address: TaskQueueAddress) -> None:
         try:
             self._fork_clones(address, partial(process.start_process, self._close_cluster))
         finally:
-            self._worker.release_parent_state()
+            self._worker.files.release_files()
         with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
             process.call_method("_copy_writable_files")
 
@@ -137,7 +118,7 @@ class MapJob:
             attempt_time = time.monotonic()
             resources.close()
             try:
-                queue = resources.enter_context(self._open_queue(0, _RESET_IF_ABANDONED_FLAG))
+                queue = resources.enter_context(TaskQueue(0, _RESET_IF_ABANDONED_FLAG))
                 self._close_lost_fork()
                 process.call_method(
                     "_fork_again", bytes(queue.address), self._remaining_indices,
@@ -149,8 +130,6 @@ class MapJob:
                 if error.errno in _CONNECTION_ERRNOS and _SNAPSHOT_LOSS_TEXT not in str(error):
                     renewed_deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
                     deadline = max(deadline, min(renewed_deadline, daemon_deadline))
-                if self._is_store_outage(error):
-                    deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
                 if attempt_time >= deadline or error.errno in (errno.ESTALE, errno.EHOSTDOWN):
                     raise
             time.sleep(_RECOVERY_INTERVAL_SECONDS)
@@ -186,7 +165,7 @@ class MapJob:
         )
         if self._cluster.is_clone:
             with self._cluster:
-                self._worker.execute_tasks(self._cluster, self._request)
+                self._worker.execute_tasks(self._cluster)
 
     def _prepare_clone(self) -> None:
         self._worker.prepare_clone()
@@ -223,8 +202,7 @@ class MapJob:
         return f"fork {self._cluster.fork_id} is queued, {buffer.value.decode(errors='replace')}"
 
     def _exchange_tasks(self, queue: TaskQueue, reporter: WaitReporter) -> _Batches:
-        process_count = self._request.estimate_processes_per_clone()
-        tasks = list(_divide_items(self._remaining_indices, self._get_clone_count(), process_count))
+        tasks = list(_divide_items(self._remaining_indices, self._get_clone_count()))
 
         def submit_tasks(begin: int, end: int) -> None:
             for indices in tasks[begin:end]:
@@ -252,19 +230,14 @@ class MapJob:
                 return
 
 
-def _log_new_fork(error: FlockforkError) -> None:
-    logging.getLogger("flockfork").warning("flockfork: %s; forking again", error.strerror)
-
-
-def _divide_items(indices: range, clone_count: int, processes_per_clone: int) -> Iterator[range]:
+def _divide_items(indices: range, clone_count: int) -> Iterator[range]:
     """Yields the indices of each task. Tasks are smallest at both ends of the list, where sorted
     input has its most expensive items."""
     item_count = len(indices)
     max_size = item_count // (_TASKS_PER_CLONE * clone_count)
-    divisor = max(4, 2 * processes_per_clone) * clone_count
     begin = 0
     while begin < item_count:
-        size = max(1, min(max_size, min(begin, item_count - begin) // divisor))
+        size = max(1, min(max_size, min(begin, item_count - begin) // (16 * clone_count)))
         yield indices[begin : begin + size]
         begin += size
 

@@ -1,23 +1,23 @@
 """Runs the items of map() in a clone."""
 
+import ctypes
 import gc
 import os
 import pickle
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Any
 
 from ._absent_workers import forget_absent_workers, list_semaphores
 from ._clone_output import Call, CloneOutput, flush_c_stdout
-from ._deadlock_detector import list_other_threads, start_deadlock_detector
+from ._deadlock_detector import start_deadlock_detector
 from ._inherited_files import InheritedFiles
 from ._item_failure import ItemFailure, describe_failure
-from ._item_processes import Channel, ItemProcesses
-from ._map_fork import ForkRequest
-from ._openmp_locks import OpenMpLocks
-from ._tasks import MAX_OUTPUT_BYTES
-from .cluster import Cluster, flush_standard_streams, run_clone_hooks
+from ._library import library
+from ._tasks import MAX_OUTPUT_BYTES, claim_tasks, complete_task
+from .cluster import Cluster, flush_standard_streams
+
+_MAX_PATH_BYTES = 4096
 
 
 @dataclass
@@ -29,45 +29,37 @@ class Worker:
     initialize: Callable[[], object] | None  # None once it has run.
     files: InheritedFiles
     output: CloneOutput
-    openmp_locks: OpenMpLocks
     initializer_failure: ItemFailure | None = None
+    has_reported_file: bool = False
     semaphores: list[range] = field(default_factory=list_semaphores)
-    absent_thread_names: list[str] = field(default_factory=list_other_threads)
-
-    def release_parent_state(self) -> None:
-        """In the parent, after its only capture."""
-        self.files.release_files()
-        self.openmp_locks.release_locks()
+    parent_thread_count: int = field(default_factory=lambda: len(os.listdir("/proc/self/task")))
 
     def prepare_clone(self) -> None:
         gc.freeze()  # A full collection would fetch every inherited container.
         self.files.replace_buffers()
         self.output.redirect_output()
         forget_absent_workers(self.semaphores)
+        if self.parent_thread_count > 1:
+            start_deadlock_detector()
 
-    def execute_tasks(self, cluster: Cluster, request: ForkRequest) -> None:
-        processes = ItemProcesses(cluster, partial(self._serve_channel, cluster))
-        processes.run_tasks(request.core_count, request.processes_per_clone)
+    def execute_tasks(self, cluster: Cluster) -> None:
+        for task_id, data in claim_tasks(cluster.handle):
+            indices = range(*map(int, data.split()))
+            complete_task(cluster.handle, task_id, self._run_task(cluster, indices))
 
-    def _serve_channel(self, cluster: Cluster, channel: Channel) -> None:
-        """In each of the clone's processes."""
-        self.openmp_locks.recreate_locks()
-        if self.absent_thread_names:
-            start_deadlock_detector(self.absent_thread_names, channel.cancel_task)
-        run_clone_hooks(cluster.member_id)
-        while True:
-            indices = range(*map(int, channel.receive_message().split()))
-            channel.send_message(self._run_task(cluster, channel, indices))
-
-    def _report_private_file(self, cluster: Cluster, channel: Channel) -> None:
-        if path := channel.request_private_file():
+    def _report_private_file(self, cluster: Cluster) -> None:
+        if self.has_reported_file:
+            return
+        path = ctypes.create_string_buffer(_MAX_PATH_BYTES)
+        if library.ff_find_private_file(cluster.handle, path, len(path)) > 0:
+            self.has_reported_file = True
             self.output.log_warning(
-                f"only clone {cluster.member_id} has {os.fsdecode(path)!a}, "
+                f"only clone {cluster.member_id} has {os.fsdecode(path.value)!a}, "
                 "because the hosts do not share that file system; return the data instead, or run "
                 f"`flockfork logs {cluster.fork_id}` after the job"
             )
 
-    def _run_task(self, cluster: Cluster, channel: Channel, indices: range) -> bytes:
+    def _run_task(self, cluster: Cluster, indices: range) -> bytes:
         function, items, clone_pid = self.function, self.items, os.getpid()
         values = []
         failure = self.initializer_failure
@@ -86,7 +78,7 @@ class Worker:
             if item_index is None:
                 self.initializer_failure = failure
         try:  # The clone can be ended once the parent has the output.
-            self._report_private_file(cluster, channel)
+            self._report_private_file(cluster)
             flush_c_stdout()
             flush_standard_streams()
             self.files.flush_files()

@@ -3,7 +3,7 @@
 import contextlib
 import ctypes
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -12,8 +12,6 @@ from ._library import Task, TaskQueueAddress, TaskQueueOptions, TaskRun
 from ._library import check_result, library, wait_interruptibly
 
 MAX_OUTPUT_BYTES = 1 << 30
-_MAX_PATH_BYTES = 4096
-_FF_TASK_FATAL = 2
 
 _free_memory = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(("free", ctypes.CDLL(None)))
 
@@ -53,24 +51,13 @@ class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
         return pickle.loads(view_memory(self._task.data, self._task.size))
 
 
-def claim_task(handle: ctypes.c_void_p) -> tuple[int, bytes] | None:
-    """Returns the ID and the input of this clone's next task, or None after the last."""
+def claim_tasks(handle: ctypes.c_void_p) -> Iterator[tuple[int, bytes]]:
+    """Yields the ID and the input of each task that this clone gets."""
     task = Task()
-    if not check_result(library.ff_claim_task(handle, task, -1)):
-        return None
-    data = ctypes.string_at(task.data, task.size)
-    _free_memory(task.data)
-    return task.id, data
-
-
-def cancel_task(handle: ctypes.c_void_p, task_id: int, reason: bytes) -> None:
-    check_result(library.ff_fail_task(handle, task_id, _FF_TASK_FATAL, reason))
-
-
-def find_private_file(handle: ctypes.c_void_p) -> bytes:
-    """Returns the path of a written file that only this clone has, or an empty one."""
-    path = ctypes.create_string_buffer(_MAX_PATH_BYTES)
-    return path.value if library.ff_find_private_file(handle, path, len(path)) > 0 else b""
+    while wait_interruptibly(partial(library.ff_claim_task, handle, task)):
+        data = ctypes.string_at(task.data, task.size)
+        _free_memory(task.data)
+        yield task.id, data
 
 
 def complete_task(handle: ctypes.c_void_p, task_id: int, output: bytes) -> None:

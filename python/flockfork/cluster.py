@@ -81,7 +81,7 @@ class Cluster:
         error_traceback: TracebackType | None,
     ) -> None:
         if self.is_clone:
-            exit_clone(error)
+            _exit_clone(error)
         try:
             if error is None and self.handle and not self._has_joined:
                 self._check_clones()
@@ -278,9 +278,9 @@ def fork_with_attributes(
     options: ForkOptions,
     attributes: ForkAttributes,
     scratch_views: list[memoryview],
-    prepare_clone: Hook | None = None,
+    prepare_clone: Hook = lambda: None,
 ) -> Cluster:
-    """Each clone calls `prepare_clone`, or without it the program's hooks."""
+    """Each clone calls `prepare_clone` before the program's hooks."""
     prefetch_interpreter()
     parent_pid = os.getpid()
     interrupts: list[BaseException] = []
@@ -300,7 +300,7 @@ def fork_with_attributes(
         clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
         cluster = Cluster(handle, member_id, clone_count)
         if cluster.is_clone:
-            _initialize_clone(cluster.member_id, prepare_clone, parent_pid)
+            _run_clone_hooks(cluster.member_id, prepare_clone, parent_pid)
         return cluster
     except BaseException:
         # A signal that arrives before the capture raises in the parent and in every clone.
@@ -337,23 +337,17 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
     _clone_hooks.append(hook)
 
 
-def run_clone_hooks(clone_id: int) -> None:
-    for hook in _clone_hooks:
-        hook(clone_id)
-
-
-def _initialize_clone(clone_id: int, prepare_clone: Hook | None, parent_pid: int) -> None:
+def _run_clone_hooks(clone_id: int, prepare_clone: Hook, parent_pid: int) -> None:
     try:
-        if prepare_clone is not None:
-            prepare_clone()
-            return
+        prepare_clone()
         if os.getpid() == parent_pid:
             reseed_generators()
         else:
             run_fork_hooks()
-        run_clone_hooks(clone_id)
+        for hook in _clone_hooks:
+            hook(clone_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.
-        exit_clone(error)
+        _exit_clone(error)
 
 
 def flush_standard_streams() -> None:
@@ -362,7 +356,7 @@ def flush_standard_streams() -> None:
             stream.flush()
 
 
-def exit_clone(error: BaseException | None) -> NoReturn:
+def _exit_clone(error: BaseException | None) -> NoReturn:
     """Skips the interpreter's shutdown, which would fetch every object in order to free it."""
     exit_status = 1
     try:

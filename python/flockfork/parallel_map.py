@@ -20,7 +20,6 @@ def map_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
-    processes_per_clone: int | None = None,
     initializer: Callable[..., object] | None = None,
     initargs: Iterable[Any] = (),
     min_clone_count: int | None = None,
@@ -38,16 +37,13 @@ def map_items(
     exception of the first such item. Each process calls `initializer(*initargs)` once, before its
     first item. If that raises, so does this call.
 
-    A clone runs items in `processes_per_clone` processes, by default in as many as keep
-    `core_count` cores busy, or without that all cores of its host.
-
     The job waits up to `queue_timeout` seconds for `min_clone_count` hosts, by default without
     limit and for one, and grows to `clone_count`. With `timeout` and no `queue_timeout`, it starts
     as fork() does and does not grow. Each host sets `core_count` and `memory_mib` aside for it.
     """
     request = ForkRequest(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
-        clone_hosts, processes_per_clone, take_scratch_views(),
+        clone_hosts, take_scratch_views(),
     )
     initialize = _bind_initializer(initializer, initargs)
     values: list[Value] = []
@@ -66,7 +62,6 @@ def imap_items(
     items: Iterable[Item],
     clone_count: int = 64,
     *,
-    processes_per_clone: int | None = None,
     initializer: Callable[..., object] | None = None,
     initargs: Iterable[Any] = (),
     min_clone_count: int | None = None,
@@ -80,7 +75,7 @@ def imap_items(
     """Like map(), but yields the values while the job runs. Closing the generator ends the job."""
     request = ForkRequest(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
-        clone_hosts, processes_per_clone, take_scratch_views(),
+        clone_hosts, take_scratch_views(),
     )
     initialize = _bind_initializer(initializer, initargs)
 

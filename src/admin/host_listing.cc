@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/parallel.h"
-#include "job_service/history/replicated_files.h"
 #include "maintenance/host_context.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/status.h"
@@ -76,10 +75,6 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
   auto replies = AnnounceDrains(channels, known_hosts);
   FF_ASSIGN_OR_RETURN(const auto forks, catalog.ReadActiveForks(GetEtcdDeadline()));
   auto loads = CountLoad(forks);
-  // Otherwise the replicas of the job history stay listed, and return with their host.
-  const bool can_move_files = std::ranges::count_if(known_hosts, [](const KnownHost& host) {
-                                return host.is_up && !host.record.is_draining();
-                              }) >= kFileReplicaCount;
   std::vector<proto::HostStatus> hosts;
   for (KnownHost& known_host : known_hosts) {
     const proto::HostReference& reference = known_host.record.host();
@@ -101,9 +96,7 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
                           catalog.ListReplicas(reference.name(), GetEtcdDeadline()));
       FF_ASSIGN_OR_RETURN(const size_t image_count,
                           ImageCatalog(etcd).CountReplicas(reference.name(), GetEtcdDeadline()));
-      FF_ASSIGN_OR_RETURN(const size_t file_count, CountFileReplicas(etcd, reference.name()));
-      host.set_replica_count(replicas.size() + image_count + (can_move_files ? file_count : 0) +
-                             replies[reference.name()].job_file_count());
+      host.set_replica_count(replicas.size() + image_count);
     }
     *host.mutable_record() = std::move(known_host.record);
   }

@@ -150,15 +150,9 @@ bool IsCoveredByMount(pid_t pid, const std::string& path, const DirectoryIdentit
   if (!root.ok()) return false;
   const open_how how{.flags = O_PATH | O_CLOEXEC,
                      .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
-  // RESOLVE_CACHED also gives EAGAIN if any mount of the machine changes during the lookup.
-  constexpr int kMaxAttemptCount = 100;
-  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    const UniqueFd file(
-        static_cast<int>(syscall(SYS_openat2, root->Get(), path.c_str(), &how, sizeof how)));
-    if (file.IsValid()) return ReadDirectoryIdentity(file.Get(), "") != directory;
-    if (errno != EAGAIN) break;
-  }
-  return false;
+  const UniqueFd file(
+      static_cast<int>(syscall(SYS_openat2, root->Get(), path.c_str(), &how, sizeof how)));
+  return file.IsValid() && ReadDirectoryIdentity(file.Get(), "") != directory;
 }
 
 absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {

@@ -16,7 +16,7 @@ std::vector<Diagnosis> DiagnoseRole(std::string config_path) {
   if (config_path.empty()) return DiagnoseLocalPoolSupport();
   const absl::StatusOr<DaemonConfig> config = LoadDaemonConfig(config_path);
   if (config.ok()) return DiagnoseDeployment(*config);
-  return {{"configuration", config.status(), "Correct it; see docs/reference/settings.md."}};
+  return {{"configuration", config.status(), "Correct the file; docs/operations.md describes it."}};
 }
 
 // Returns the number of required checks that failed.

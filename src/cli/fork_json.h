@@ -1,4 +1,4 @@
-// The JSON that the job commands print. docs/reference/commands.md lists the fields.
+// The JSON that the job commands print. docs/commands.md lists the fields.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -130,8 +130,7 @@ absl::Status DrainHost(const HostArguments& arguments) {
   if (arguments.should_cancel) return client.ChangeHost(Request::RESUME_HOST, arguments.host_name);
   FF_RETURN_IF_ERROR(client.ChangeHost(Request::DRAIN_HOST, arguments.host_name));
   WarnOfAttachedParents(client, arguments.host_name);
-  // The listing announces the drain to the host, which then leaves its jobs.
-  if (arguments.should_not_wait) return client.ListHosts().status();
+  if (arguments.should_not_wait) return absl::OkStatus();
   return WaitUntilDrained(client, arguments.host_name);
 }
 

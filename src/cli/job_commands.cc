@@ -1,6 +1,5 @@
 #include "cli/job_commands.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <array>
@@ -129,9 +128,7 @@ absl::Status InspectJob(const AdminClient& client, const std::string& job_id, bo
   if (const std::string& fork_id = job.summary().fork_id();
       !IsFinalJobState(job.summary().state()) && !fork_id.empty()) {
     description["wait_reason"] =
-        !job.wait_reason().empty()
-            ? job.wait_reason()
-            : client.InspectFork(fork_id).value_or(proto::ForkDetails()).wait_reason();
+        client.InspectFork(fork_id).value_or(proto::ForkDetails()).wait_reason();
     description["read_count"] =
         client.ReadProgress(fork_id).value_or(proto::ReadProgress()).read_count();
   }
@@ -160,10 +157,7 @@ std::string RenderJobReport(const proto::JobRecord& job) {
 }
 
 absl::Status KillJob(const std::string& job_id) {
-  FF_ASSIGN_OR_RETURN(const proto::JobRecord job, CallForJob(job_id, &JobClient::KillJob));
-  const std::string& reason = job.summary().failure_reason();
-  return absl::StrContains(reason, kFailedCleanupReason) ? absl::DataLossError(reason)
-                                                         : absl::OkStatus();
+  return CallForJob(job_id, &JobClient::KillJob).status();
 }
 
 absl::Status RemoveJob(const AdminClient& client, const std::string& job_id) {

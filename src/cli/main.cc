@@ -7,7 +7,6 @@
 
 #include "base/deadlock_detection.h"
 #include "base/standard_descriptors.h"
-#include "base/thread_stack.h"
 #include "cli/command.h"
 
 namespace flockfork {
@@ -72,7 +71,6 @@ int RunCommandLine(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   flockfork::ReserveStandardDescriptors();
   flockfork::DisableDeadlockDetection();
-  flockfork::SetDefaultThreadStackSize();
   try {
     return flockfork::RunCommandLine(argument_count, arguments);
   } catch (const std::exception& error) {  // From std::filesystem and the JSON library.

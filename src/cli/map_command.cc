@@ -6,7 +6,6 @@
 #include "cli/map_runner.h"
 #include "cli/pool_locator.h"
 #include "map/detached/pool_controller.h"
-#include "map/job/file_options.h"
 #include "protocol/guest_protocol.h"
 
 namespace flockfork {
@@ -58,51 +57,12 @@ void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
       ->check(CLI::Range(0.0, 1e9));
 }
 
-void AddAlignmentOptions(CLI::App& command, MapOptions& options) {
-  CLI::Option* const sort_flag = command.add_flag(
-      "--sort", options.is_sorted, "Sort the BAM or CRAM output by coordinate, and index it");
-  command.add_option("--reference", options.reference_path, "The reference of a CRAM output")
-      ->type_name("FASTA");
-  command
-      .add_option("--input-reference", options.input_reference_path,
-                  "The reference of a CRAM input (default: that of --reference)")
-      ->type_name("FASTA");
-  CLI::Option* const duplicates_flag =
-      command
-          .add_flag("--mark-duplicates", options.marks_duplicates,
-                    "Set the flags that Picard's MarkDuplicates sets, and add MC and MQ")
-          ->needs(sort_flag);
-  command
-      .add_option("--optical-distance", options.optical_distance,
-                  "The maximum distance of optical duplicates, in pixels")
-      ->capture_default_str()
-      ->check(CLI::Range(0, INT32_MAX))
-      ->needs(duplicates_flag);
-  command
-      .add_option("--duplicate-metrics", options.duplicate_metrics_path,
-                  "Write Picard's duplication metrics")
-      ->type_name("FILE")
-      ->needs(duplicates_flag);
-  command
-      .add_option("--flagstat", options.flagstat_path,
-                  "Write what `samtools flagstat` prints for the output")
-      ->type_name("FILE");
-  command
-      .add_option("--input-filter", options.input_filter,
-                  "A shell command that each task's reads pass through, with interleaved mates")
-      ->type_name("COMMAND");
-  command
-      .add_option("--output-filter", options.output_filter,
-                  "A shell command that each task's output passes through, with its header")
-      ->type_name("COMMAND");
-}
-
 // The options that a detached job's controller parses too.
 void AddJobOptions(CLI::App& command, MapOptions& options) {
   command
       .add_option("--input", options.input_values,
                   "FASTQ or FASTA lanes, plain or compressed: paths, s3:// or HTTP URLs, or - for "
-                  "standard input; repeat it for mates, UMIs and index reads")
+                  "standard input; give it twice for mates")
       ->type_name("FILE[,FILE...]")
       ->required()
       ->allow_extra_args(false);
@@ -118,7 +78,7 @@ void AddJobOptions(CLI::App& command, MapOptions& options) {
           "An @RG line for the SAM header and the records; give it once, or once for each lane")
       ->type_name("LINE")
       ->allow_extra_args(false);
-  AddAlignmentOptions(command, options);
+  command.add_flag("--sort", options.is_sorted, "Sort the BAM output by coordinate, and index it");
   command
       .add_option("--collect-directory", options.collection_path,
                   "Keep the files that each task writes, as DIR/TASK_INDEX/BASE_NAME")
@@ -149,11 +109,7 @@ std::vector<std::string> ListJobArguments(const std::vector<CLI::Option*>& optio
   std::vector<std::string> arguments;
   for (const CLI::Option* option : options) {
     const std::string name = option->get_name();
-    if (name == "--input" || name == "--output" ||
-        std::ranges::count(kSideOutputOptions, name, &FileOption::name) > 0 ||
-        std::ranges::count(kReferenceOptions, name, &FileOption::name) > 0) {
-      continue;
-    }
+    if (name == "--input" || name == "--output" || name == "--report") continue;
     for (const std::string& value : option->results()) {
       arguments.push_back(value.empty() ? name : absl::StrCat(name, "=", value));
       if (value.empty()) arguments.emplace_back();
@@ -227,9 +183,7 @@ void AddMapCommand(CLI::App& app) {
   AddMapProgramOptions(command, arguments->program);
   const std::vector<CLI::Option*> all_options = command.get_options();
   for (CLI::Option* option : std::span(all_options).subspan(job_option_count)) {
-    const std::string name = option->get_name();
-    // A profile can also vouch for a filter.
-    if (name == "--host" || name == "--clone-hosts" || name == "--profile") continue;
+    if (option->get_name() == "--host" || option->get_name() == "--clone-hosts") continue;
     option->required(false)->excludes(parent_option);
   }
   SetExitStatusHandler(command, [arguments, job_options] {

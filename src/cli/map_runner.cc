@@ -10,15 +10,12 @@
 #include "cli/pool_locator.h"
 #include "genomics/lanes/lane_paths.h"
 #include "map/detached/submission.h"
-#include "map/filters/filter_plan.h"
 #include "map/job/direct_access.h"
-#include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
 #include "map/parent/suspended_program.h"
 #include "map/record/store_outage.h"
 #include "map/resident/resident_parent.h"
-#include "protocol/filter_digest.h"
 #include "protocol/guest_protocol.h"
 #include "protocol/job_id.h"
 #include "storage/url.h"
@@ -59,10 +56,12 @@ StoreOutageRetry MakeOutageRetry(const MapArguments& arguments) {
 // Completes arguments.options.
 absl::Status CheckArguments(MapArguments& arguments, const HostLocation& host) {
   MapOptions& options = arguments.options;
+  if (options.input_values.size() > kMaxInputCount) {
+    return absl::InvalidArgumentError("--input can be given once, or twice for mate files");
+  }
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
   }
-  FF_RETURN_IF_ERROR(CheckFiltersFitJob(options));
   UseHostNetworkForUrls(host);
   FF_ASSIGN_OR_RETURN(options.credentials, LoadJobCredentials(options));
   const std::string& clone_hosts = arguments.program.launch_options.clone_hosts;
@@ -164,14 +163,7 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
                       LocateHost(arguments.program.launch_options.host_name));
   FF_RETURN_IF_ERROR(EnterHostFiles(host));
   setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
-  proto::JobSummary summary = DescribeNewJob(arguments);
-  MapOptions& options = arguments.options;
-  FF_ASSIGN_OR_RETURN(options.filter_plan,
-                      PlanFilters(summary.job_id(), options.input_filter, options.output_filter,
-                                  arguments.program.profile_options));
-  if (const std::string& filter_set = options.filter_plan.filter_set(); !filter_set.empty()) {
-    summary.set_filter_digest(ComputeFilterDigest(filter_set));
-  }
+  const proto::JobSummary summary = DescribeNewJob(arguments);
   const auto start_record = [&] {
     static auto* const recorder = new JobRecorder(host.admin_socket_path, summary);
     arguments.options.recorder = recorder;

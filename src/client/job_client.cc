@@ -19,15 +19,6 @@ constexpr Duration kReplyTimeout = 60s;
 constexpr size_t kMaxFailedDaemons = 3;
 constexpr Duration kWaitRetryDelay = 200ms;
 
-absl::Status AnswerProbe(int socket_fd, const proto::JobReply& reply) {
-  if (reply.probe_pid() == 0) return absl::OkStatus();
-  JobCall answer;
-  std::error_code error;
-  answer.set_probe_link(
-      std::filesystem::read_symlink(absl::StrCat("/proc/", reply.probe_pid(), "/fd/1"), error));
-  return SendFrame(socket_fd, answer);
-}
-
 absl::Status ReceiveReplies(int socket_fd, const std::function<void(proto::JobReply&)>& handle,
                             TimePoint deadline) {
   for (Duration timeout = kAcceptTimeout;; timeout = kReplyTimeout) {
@@ -38,7 +29,13 @@ absl::Status ReceiveReplies(int socket_fd, const std::function<void(proto::JobRe
     if (reply.is_last()) {
       return {static_cast<absl::StatusCode>(reply.error_code()), reply.error_message()};
     }
-    FF_RETURN_IF_ERROR(AnswerProbe(socket_fd, reply));
+    if (reply.probe_pid() != 0) {
+      JobCall answer;
+      std::error_code error;
+      answer.set_probe_link(
+          std::filesystem::read_symlink(absl::StrCat("/proc/", reply.probe_pid(), "/fd/1"), error));
+      FF_RETURN_IF_ERROR(SendFrame(socket_fd, answer));
+    }
     handle(reply);
   }
 }
@@ -52,14 +49,6 @@ absl::StatusOr<UniqueFd> StartJobCall(const std::string& admin_socket_path, cons
   request.set_operation(proto::AdminRequest::CALL_JOBS);
   FF_RETURN_IF_ERROR(SendFrame(socket.Get(), request));
   FF_RETURN_IF_ERROR(SendFrame(socket.Get(), call));
-  if (call.operation() == JobCall::ATTACH && !call.summary().filter_digest().empty()) {
-    proto::JobReply reply;
-    for (int index = 0; index < 2; ++index) {  // The first frame is an AdminResponse.
-      FF_RETURN_IF_ERROR(
-          ReceiveFrame(socket.Get(), reply, kMaxJobUpdateBytes, kAdminRequestTimeout));
-    }
-    FF_RETURN_IF_ERROR(AnswerProbe(socket.Get(), reply));
-  }
   return socket;
 }
 

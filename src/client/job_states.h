@@ -12,8 +12,6 @@ inline constexpr size_t kMaxJobUpdateBytes = size_t{512} << 10;
 inline constexpr size_t kMaxLogTailBytes = 4096;  // Also of a failure reason.
 inline constexpr uint32_t kAllJobStates = UINT32_MAX;
 inline constexpr char kJobKillReason[] = "the job was killed";
-// Part of the failure reason of a job for which every attempt at a cleanup has failed.
-inline constexpr char kFailedCleanupReason[] = "; its partial output can remain: ";
 
 inline bool IsFinalJobState(proto::JobSummary::State state) {
   return state >= proto::JobSummary::SUCCEEDED;

@@ -1,4 +1,4 @@
-// The settings of one flockforkd, read from a TOML file. See docs/reference/settings.md.
+// The settings of one flockforkd, read from a TOML file. docs/operations.md lists every key.
 #pragma once
 
 #include <cstdint>

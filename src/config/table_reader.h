@@ -25,7 +25,7 @@ class TableReader {
  public:
   // `path` is the absolute path of the file that `table` came from. `manual_path` lists the keys.
   TableReader(toml::table table, std::filesystem::path path,
-              std::string manual_path = "docs/reference/settings.md");
+              std::string manual_path = "docs/operations.md");
 
   const toml::table& GetTable() const { return table_; }
 

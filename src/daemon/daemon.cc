@@ -24,7 +24,6 @@
 #include "cluster/resources/host_cgroups.h"
 #include "daemon/container_socket.h"
 #include "daemon/guest_session.h"
-#include "daemon/host_drainer.h"
 #include "daemon/pager_setup.h"
 #include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
@@ -40,7 +39,6 @@
 #include "system/cgroup_delegation.h"
 #include "system/procfs.h"
 #include "system/service_notification.h"
-#include "tasks/preemption_service.h"
 #include "tasks/timeline/timeline_recorder.h"
 
 namespace flockfork {
@@ -203,7 +201,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   cgroups = EnableCloneLimits(cgroup_subtree, config, *pager, admission);
   ParentHistory parent_history;
   RetainedImages retained_images(parent_history);
-  ForkQueue queue(*etcd, *registry, hosts, *channels);
+  ForkQueue queue(*etcd, *registry, hosts);
   FileService files(config, this_host, *data_directory, *channels);
   const ClusterContext context{config,  this_host, admission,       *channels, forks,
                                hosts,   *registry, *data_directory, *pager,    parent_history,
@@ -212,11 +210,9 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   JobFileService job_files(context, table);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
-  PreemptionService preemption(tasks);
-  HostDrainer drainer(context, table, tasks, job_files.GetHandover());
   ControlService control(context, table, StartSlurmEnforcement(context, table),
                          std::bind_front(&TaskService::ReadDemand, &tasks),
-                         std::bind_front(&HostDrainer::HandleAnnouncement, &drainer));
+                         std::bind_front(&TaskService::CountUsedQueues, &tasks));
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });
@@ -227,8 +223,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       std::bind_front(&ImageRepair::RunPass, &image_repair);
   const HostContext host_context{*etcd,           *channels, *registry, hosts,
                                  *data_directory, parents,   &images};
-  JobHost jobs(host_context,
-               {config.GetGuestSocketPath(), config.requires_slurm_allocation, config.retention});
+  JobHost jobs(host_context, {config.GetGuestSocketPath(), config.requires_slurm_allocation});
   AddJobService(jobs, admin_options);
 
   const auto parent_recovery =
@@ -240,7 +235,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
-        {&control, &preemption, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
+        {&control, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
          &job_files.GetRpcService(), &jobs, &jobs.GetReplicaService()},
         [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();
@@ -249,7 +244,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     const auto guest_server = UnixServer::Start(
         config.GetGuestSocketPath(), [&](UniqueFd socket, const PeerIdentity& guest) {
           GuestConnection connection(std::move(socket));
-          ServeGuestCall(context, table, tasks, jobs, job_files, *worker_mount, guest, connection);
+          ServeGuestCall(context, table, tasks, job_files, *worker_mount, guest, connection);
         });
     FF_RETURN_IF_ERROR(guest_server.status());
     FF_RETURN_IF_ERROR(LinkContainerSocket(config));

@@ -9,7 +9,6 @@
 #include "cluster/launch/fork_record.h"
 #include "cluster/launch/guest_fork.h"
 #include "cluster/resources/call_cpu_charge.h"
-#include "daemon/filter_session.h"
 #include "daemon/fork_check.h"
 #include "daemon/parent_recovery.h"
 #include "daemon/process_session.h"
@@ -41,12 +40,11 @@ std::function<absl::Status()> MakeVerifier(const std::shared_ptr<CloneAttempt>& 
 class GuestSession {
  public:
   GuestSession(const ClusterContext& context, ForkTable& table, TaskService& tasks,
-               const JobHost& jobs, const WorkerMount& worker_mount, const GuestProcess& guest,
+               const WorkerMount& worker_mount, const GuestProcess& guest,
                GuestConnection& connection, const guest_protocol::Request& request)
       : context_(context),
         table_(table),
         tasks_(tasks),
-        jobs_(jobs),
         worker_mount_(worker_mount),
         guest_(guest),
         connection_(connection),
@@ -93,8 +91,7 @@ class GuestSession {
         return ServeProcessCall(call);
       case Operation::kOpenWorkerDirectory:
       case Operation::kGetCloneGrant:
-      case Operation::kStartFilter:
-        return ServeWorkerCall(call);
+        return ServeWorkerCall();
       default:
         return DispatchMemberCall();
     }
@@ -238,14 +235,11 @@ class GuestSession {
     return MakeGuestError(EPERM, "only a clone can make this call");
   }
 
-  absl::Status ServeWorkerCall(const GuestCall& call) {
+  absl::Status ServeWorkerCall() {
     const std::shared_ptr<CloneAttempt> attempt = FindCallerAttempt();
     const std::shared_ptr<LocalMember> member = attempt ? attempt->GetMember() : nullptr;
     if (member == nullptr) return MakeGuestError(EPERM, "only a clone can make this call");
     if (request_.operation == Operation::kGetCloneGrant) return SendGrant(member->GetIdentity());
-    if (request_.operation == Operation::kStartFilter) {
-      return ServeStartFilter(call, context_, jobs_, *attempt);
-    }
     FF_ASSIGN_OR_RETURN(const UniqueFd directory, worker_mount_.OpenDirectory());
     return SendReplyAndDescriptor(connection_, directory.Get());
   }
@@ -425,7 +419,6 @@ class GuestSession {
   const ClusterContext& context_;
   ForkTable& table_;
   TaskService& tasks_;
-  const JobHost& jobs_;
   const WorkerMount& worker_mount_;
   const GuestProcess& guest_;
   GuestConnection& connection_;
@@ -437,7 +430,7 @@ class GuestSession {
 }  // namespace
 
 void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService& tasks,
-                    const JobHost& jobs, JobFileService& job_files, const WorkerMount& worker_mount,
+                    JobFileService& job_files, const WorkerMount& worker_mount,
                     const PeerIdentity& peer, GuestConnection& connection) {
   const absl::StatusOr<GuestProcess> guest = GuestProcess::OpenPeer(connection.GetFd(), peer);
   if (!guest.ok()) {
@@ -448,8 +441,7 @@ void ServeGuestCall(const ClusterContext& context, ForkTable& table, TaskService
   if (request.ok() && request->operation == Operation::kAccessJobFiles) {
     job_files.ServeConnection(connection.GetFd(), peer.uid);
   } else if (request.ok()) {
-    GuestSession(context, table, tasks, jobs, worker_mount, *guest, connection, *request)
-        .ServeCall();
+    GuestSession(context, table, tasks, worker_mount, *guest, connection, *request).ServeCall();
   } else if (!absl::IsDeadlineExceeded(request.status())) {
     // Without a reply, a guest that was stopped past the timeout connects again.
     connection.SendError(request.status());

@@ -20,6 +20,12 @@
 namespace flockfork {
 namespace {
 
+absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number) {
+  absl::StatusOr<UniqueFd> fd = DuplicateRemoteFd(guest.GetPidfd(), static_cast<int>(number));
+  if (!fd.ok()) return MakeGuestError(EBADF, fd.status().message());
+  return fd;
+}
+
 absl::StatusOr<std::shared_ptr<TaskProcess>> StartProcess(const GuestCall& call,
                                                           CloneAttempt& attempt) {
   FF_ASSIGN_OR_RETURN(const UniqueFd output, CopyGuestFd(call.guest, call.request.offset));
@@ -35,18 +41,19 @@ absl::StatusOr<UniqueFd> CreateScratchFile(const proto::Credentials& credentials
   return file;
 }
 
-absl::Status VisitGuardedChanges(TaskProcess& process, FileChanges::Visitor visit) {
-  const std::shared_ptr<const FileChanges> changes = process.GetFileChanges();
-  return changes != nullptr ? changes->VisitChanges(visit) : absl::OkStatus();
+void SendFileChanges(int socket_fd, const FileChanges* changes) {
+  proto::FileChange last_change;
+  if (changes != nullptr) {
+    const absl::Status status =
+        changes->VisitChanges([socket_fd](const proto::FileChange& change, int fd) {
+          return SendFrame(socket_fd, change, fd);
+        });
+    last_change.set_error(std::string(status.message()));
+  }
+  SendFrame(socket_fd, last_change).IgnoreError();  // Fails only if the worker has ended the task.
 }
 
 }  // namespace
-
-absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number) {
-  absl::StatusOr<UniqueFd> fd = DuplicateRemoteFd(guest.GetPidfd(), static_cast<int>(number));
-  if (!fd.ok()) return MakeGuestError(EBADF, fd.status().message());
-  return fd;
-}
 
 absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
   FF_RETURN_IF_ERROR(connection.SendReply());
@@ -54,37 +61,22 @@ absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd) {
 }
 
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt) {
-  return ServeProcess(
-      call, attempt, [&] { return StartProcess(call, attempt); }, &VisitGuardedChanges);
-}
-
-absl::Status ServeProcess(
-    const GuestCall& call, CloneAttempt& attempt,
-    absl::FunctionRef<absl::StatusOr<std::shared_ptr<TaskProcess>>()> start_process,
-    absl::FunctionRef<absl::Status(TaskProcess&, FileChanges::Visitor)> visit_changes) {
   const CallCpuCharge cpu_charge(attempt.GetCgroup());
   const TimePoint start_time = Clock::now();
-  FF_ASSIGN_OR_RETURN(const std::shared_ptr<TaskProcess> process, start_process());
+  FF_ASSIGN_OR_RETURN(const std::shared_ptr<TaskProcess> process, StartProcess(call, attempt));
   cpu_charge.ChargeWork(Clock::now() -
                         start_time);  // Most of it runs in other threads and in init.
   FF_RETURN_IF_ERROR(call.connection.SendReply());
   const std::jthread exit_reporter([&] {
     const absl::Status outcome = process->WaitForOutcome();
     if (!outcome.ok()) return call.connection.SendError(outcome);
-    const ProcessUsage peak = process->GetProcess().GetPeakUsage();
     const guest_protocol::ProcessUsage usage{
-        .cpu_us = peak.cpu_us,
+        .cpu_us = process->GetProcess().GetPeakUsage().cpu_us,
         .clone_peak_memory_bytes = attempt.MeasureUsage().peak_memory_bytes()};
-    call.connection
-        .SendReply(static_cast<int64_t>(peak.private_bytes), std::as_bytes(std::span(&usage, 1)))
-        .IgnoreError();
-    if ((process->GetFileFlags() & task_files::kReportChanges) == 0) return;
-    const auto send_change = [&call](const proto::FileChange& change, int fd) {
-      return SendFrame(call.connection.GetFd(), change, fd);
-    };
-    proto::FileChange last_change;
-    last_change.set_error(std::string(visit_changes(*process, send_change).message()));
-    send_change(last_change, -1).IgnoreError();  // Fails only if the worker has ended the task.
+    call.connection.SendReply(0, std::as_bytes(std::span(&usage, 1))).IgnoreError();
+    if ((process->GetFileFlags() & task_files::kReportChanges) != 0) {
+      SendFileChanges(call.connection.GetFd(), process->GetFileChanges().get());
+    }
   });
   // The end of the attempt closes the connection too.
   pollfd closure{.fd = call.connection.GetFd(), .events = POLLRDHUP};

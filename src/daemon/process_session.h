@@ -2,7 +2,6 @@
 // returns only an error that has yet to be sent.
 #pragma once
 
-#include "cluster/file_guard/file_changes.h"
 #include "cluster/host/clone_attempt.h"
 #include "daemon/guest_call.h"
 
@@ -10,14 +9,6 @@ namespace flockfork {
 
 // Sends an empty reply, and then one byte that carries `fd`.
 absl::Status SendReplyAndDescriptor(GuestConnection& connection, int fd);
-
-absl::StatusOr<UniqueFd> CopyGuestFd(const GuestProcess& guest, uint64_t number);
-
-// Sends the replies of Operation::kStartProcess for the result of `start_process`.
-absl::Status ServeProcess(
-    const GuestCall& call, CloneAttempt& attempt,
-    absl::FunctionRef<absl::StatusOr<std::shared_ptr<TaskProcess>>()> start_process,
-    absl::FunctionRef<absl::Status(TaskProcess&, FileChanges::Visitor)> visit_changes);
 
 // Operation::kStartProcess, from the clone of `attempt`.
 absl::Status ServeStartProcess(const GuestCall& call, CloneAttempt& attempt);

@@ -1,10 +1,11 @@
-find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 pkg_check_modules(archive REQUIRED IMPORTED_TARGET GLOBAL libarchive)
+# scripts/install-dependencies.sh unpacks the headers, and installs no link named libhts.so.
+find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib REQUIRED)
+find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
-flockfork_list_sources(read_sources test_sources
-  EXCLUDE alignments collation duplicates encoder mergers profiles reference)
+flockfork_list_sources(read_sources test_sources EXCLUDE alignments encoder mergers profiles)
 # The worker links this library, and must not get the dependencies of ff_checkpoint.
 list(APPEND read_sources ${PROJECT_SOURCE_DIR}/src/checkpoint/files/file_writers.cc)
 flockfork_add_library(reads
@@ -14,13 +15,7 @@ flockfork_add_fuzzer(range_scanner SOURCES reads/range_scanner_fuzzer.cc LIBRARI
 
 flockfork_list_sources(alignment_sources test_sources
   EXCLUDE compression encoder lanes mergers profiles reads)
-flockfork_add_library(alignments SOURCES ${alignment_sources}
-  LIBRARIES absl::flat_hash_map absl::flat_hash_set ff_map_protocol ff_reads)
-foreach(path alignments/run_codec collation/record_range duplicates/optical_duplicates
-    reference/fasta_parser)
-  get_filename_component(name ${path} NAME)
-  flockfork_add_fuzzer(${name} SOURCES ${path}_fuzzer.cc LIBRARIES ff_alignments)
-endforeach()
+flockfork_add_library(alignments SOURCES ${alignment_sources} LIBRARIES ff_map_protocol ff_reads)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS profiles/built_in_profiles.toml)
 file(READ profiles/built_in_profiles.toml profile_text)
@@ -29,17 +24,12 @@ namespace flockfork {
 extern const char* const kBuiltInProfileText = R"toml(@profile_text@)toml";
 }
 ]])
-flockfork_list_sources(sources test_sources
-  EXCLUDE alignments collation compression duplicates encoder lanes reads reference)
+flockfork_list_sources(sources test_sources EXCLUDE alignments compression encoder lanes reads)
 flockfork_add_library(genomics
   SOURCES ${sources} ${CMAKE_CURRENT_BINARY_DIR}/built_in_profiles.cc
-  LIBRARIES absl::time ff_alignments ff_config ff_map_proto ff_output ff_process
-  nlohmann_json::nlohmann_json)
-flockfork_add_fuzzer(fastp_report
-  SOURCES mergers/fastp_report_fuzzer.cc mergers/fastp_report_merger.cc
-  LIBRARIES ff_base nlohmann_json::nlohmann_json)
+  LIBRARIES absl::time ff_alignments ff_config ff_map_proto ff_output ff_process)
 
-# The only installed target that links htslib.
+# The only target that links htslib.
 file(GLOB encoder_sources CONFIGURE_DEPENDS encoder/*.cc)
 add_executable(flockfork-encode ${encoder_sources})
 target_include_directories(flockfork-encode SYSTEM PRIVATE ${HTSLIB_INCLUDE_DIRECTORY})

@@ -1,5 +1,5 @@
 // madvise(2) and shmdt(2) for clones. Their large mappings are private mappings of the host's image
-// file, for which the kernel refuses MADV_FREE and MADV_WIPEONFORK. See docs/internals/paging.md.
+// file, for which the kernel refuses MADV_FREE and MADV_WIPEONFORK. See docs/paging.md.
 //
 // Allocators call madvise, so nothing here allocates memory.
 

@@ -49,8 +49,11 @@ ImageFiles::ImageFiles(const ClusterContext& context, std::string image_id,
       image_id_(std::move(image_id)),
       origin_host_name_(files.origin_host_name()),
       setup_(files.setup()),
-      files_(std::bind_front(&ImageFiles::AskOriginHost, this), [this] { thread_.RequestStep(); }) {
-  files_.AddResults(files.results(), /*are_final=*/true);
+      files_(std::bind_front(&ImageFiles::AskOriginHost, this), [this] {
+        has_unstored_files_ = true;
+        thread_.RequestStep();
+      }) {
+  files_.AddResults(files.results());
 }
 
 absl::StatusOr<proto::FileResult> ImageFiles::AskOriginHost(const proto::FileQuery& query) const {
@@ -93,7 +96,7 @@ absl::Status ImageFiles::LoadAddedFiles(const proto::StoredImageRecord& record) 
                          .status());
   proto::FileReply results;
   if (!results.ParseFromString(bytes)) return absl::DataLossError("the added files are malformed");
-  files_.AddResults(results, /*are_final=*/false);
+  files_.AddResults(results);
   loaded_digest_ = part.digest();
   return absl::OkStatus();
 }
@@ -116,13 +119,11 @@ TimePoint ImageFiles::PublishWaitReason() {
 
 TimePoint ImageFiles::StoreIfChanged() {
   if (Clock::now() < next_store_time_) return next_store_time_;
-  files_.RefreshUsedResults(setup_.fork_time_ns(), stop_source_.get_token());
-  if (!files_.TakeChange() && !has_unstored_files_) return TimePoint::max();
+  if (!has_unstored_files_.exchange(false)) return TimePoint::max();
   const TimePoint start_time = Clock::now();
   const absl::Status status = StoreAddedFiles();
   // Each store writes all files again, so it gets a fifth of the time.
   next_store_time_ = Clock::now() + std::max(kStoreInterval, 4 * (Clock::now() - start_time));
-  has_unstored_files_ = files_.TakeChange();
   if (status.ok() && !has_unstored_files_) {
     spdlog::info("image_id={} has all files that its clones have read", image_id_);
   } else if (!status.ok() && !absl::IsNotFound(status)) {

@@ -37,8 +37,8 @@ class ImageFiles final : public FileOrigin {
   const proto::FileReaderSetup setup_;
   StoredFiles files_;
   std::stop_source stop_source_;
-  bool has_unstored_files_ = false;  // Used only by thread_.
-  TimePoint next_store_time_;        // Used only by thread_.
+  std::atomic<bool> has_unstored_files_ = false;
+  TimePoint next_store_time_;  // Used only by thread_.
   absl::Mutex mutex_;
   std::string loaded_digest_ ABSL_GUARDED_BY(mutex_);
   std::string last_failed_path_ ABSL_GUARDED_BY(mutex_);

@@ -1,7 +1,5 @@
 #include "images/image_pin.h"
 
-#include <utility>
-
 #include "base/sleep.h"
 #include "images/image_replicas.h"
 #include "maintenance/host_context.h"
@@ -24,7 +22,6 @@ ImagePin::~ImagePin() {
   if (!image_id_.empty() &&
       GetImageCatalog(context_).RemovePin(image_id_, pin_name_, GetEtcdDeadline()).ok()) {
     DeleteImageIfUnpinned(context_, image_id_).IgnoreError();
-    ReplaceLease(/*lease_id=*/0);
   }
 }
 
@@ -32,7 +29,6 @@ absl::Status ImagePin::CreateImage(const proto::StoredImageRecord& record) {
   FF_ASSIGN_OR_RETURN(const int64_t lease_id, GrantLease());
   FF_RETURN_IF_ERROR(
       GetImageCatalog(context_).CreateImage(record, pin_name_, lease_id, GetEtcdDeadline()));
-  ReplaceLease(lease_id);
   StartRenewal(record.image_id(), record.owner_uid());
   return absl::OkStatus();
 }
@@ -47,19 +43,10 @@ absl::StatusOr<int64_t> ImagePin::GrantLease() const {
   return context_.forks.GetEtcdClient().GrantLease(kPinTtl, GetEtcdDeadline());
 }
 
-// Each submission of a job has a pin, and an unused lease takes 700 bytes in each etcd member.
-void ImagePin::ReplaceLease(int64_t lease_id) {
-  if (const int64_t unused_lease_id = std::exchange(lease_id_, lease_id); unused_lease_id != 0) {
-    context_.forks.GetEtcdClient().RevokeLease(unused_lease_id, GetEtcdDeadline()).IgnoreError();
-  }
-}
-
-absl::Status ImagePin::WritePin(const std::string& image_id, uid_t owner_uid) {
+absl::Status ImagePin::WritePin(const std::string& image_id, uid_t owner_uid) const {
   FF_ASSIGN_OR_RETURN(const int64_t lease_id, GrantLease());
-  FF_RETURN_IF_ERROR(GetImageCatalog(context_).AddPin(image_id, owner_uid, pin_name_,
-                                                      GetEtcdDeadline(), lease_id));
-  ReplaceLease(lease_id);
-  return absl::OkStatus();
+  return GetImageCatalog(context_).AddPin(image_id, owner_uid, pin_name_, GetEtcdDeadline(),
+                                          lease_id);
 }
 
 void ImagePin::StartRenewal(const std::string& image_id, uid_t owner_uid) {

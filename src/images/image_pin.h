@@ -22,15 +22,12 @@ class ImagePin {
 
  private:
   absl::StatusOr<int64_t> GrantLease() const;
-  // Revokes the previous lease, to which the pin is no longer attached.
-  void ReplaceLease(int64_t lease_id);
-  absl::Status WritePin(const std::string& image_id, uid_t owner_uid);
+  absl::Status WritePin(const std::string& image_id, uid_t owner_uid) const;
   void StartRenewal(const std::string& image_id, uid_t owner_uid);
 
   const ClusterContext& context_;
   const std::string pin_name_;
   std::string image_id_;  // Empty until the image is pinned.
-  int64_t lease_id_ = 0;
   std::jthread renewal_thread_;
 };
 

@@ -24,7 +24,6 @@ grpc::Status ImageService::AuditImage(grpc::ServerContext* /*context*/,
 absl::StatusOr<std::string> ImageService::StartFork(const proto::LaunchImageRequest& request) {
   FF_ASSIGN_OR_RETURN(const auto opened, opened_images_.OpenImage(request.record()));
   FF_ASSIGN_OR_RETURN(const ForkRequest fork, opened->MakeForkRequest(request.launch()));
-  FF_ASSIGN_OR_RETURN(const SharedCapturedImage image, opened->AcquireImage());
   LaunchRequest launch{
       .record = MakeForkRecord(fork, {.uid = request.record().owner_uid()}, context_.this_host),
       .timeout = std::chrono::milliseconds(fork.arguments.timeout_ms),
@@ -39,8 +38,8 @@ absl::StatusOr<std::string> ImageService::StartFork(const proto::LaunchImageRequ
       .report_failure = [outcome](const absl::Status& error) { outcome->set_value(error); }};
   std::future<absl::StatusOr<std::string>> fork_id = outcome->get_future();
   FF_RETURN_IF_ERROR(TryStartThread([&] {
-    std::thread([this, launch, image, callbacks] {
-      LaunchFork(context_, table_, launch, image, callbacks);
+    std::thread([this, launch, opened, callbacks] {
+      LaunchFork(context_, table_, launch, opened->image, callbacks);
     }).detach();
   }));
   return fork_id.get();

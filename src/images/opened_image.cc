@@ -4,36 +4,16 @@
 
 #include "base/status.h"
 #include "images/image_files.h"
-#include "paging/stored/image_file_pages.h"
+#include "paging/stored/image_file.h"
 #include "protocol/image_interface.h"
 #include "results/result_service.h"
 #include "store/fork_store.h"
 #include "store/image_catalog.h"
 
 namespace flockfork {
-
-class SharedImagePages {
- public:
-  explicit SharedImagePages(std::shared_ptr<const ImageFileReader> file) : file_(std::move(file)) {}
-
-  absl::StatusOr<std::shared_ptr<PageSource>> AcquirePages() {
-    const absl::MutexLock lock(&mutex_);
-    std::shared_ptr<PageSource> pages = pages_.lock();
-    if (pages != nullptr) return pages;
-    FF_ASSIGN_OR_RETURN(pages, ImageFilePages::Create(file_));
-    pages_ = pages;
-    return pages;
-  }
-
- private:
-  const std::shared_ptr<const ImageFileReader> file_;
-  absl::Mutex mutex_;
-  std::weak_ptr<PageSource> pages_ ABSL_GUARDED_BY(mutex_);
-};
-
 namespace {
 
-constexpr size_t kMaxOpenedImageCount = 8;
+constexpr size_t kMaxOpenedImageCount = 8;  // Each can hold 16 MiB of blocks.
 
 // Reads an image file from its replicas, which repairs and drains can move. Thread-safe.
 class ReplicatedFile {
@@ -90,7 +70,7 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
       !descriptor->ParseFromString(data.serialized_descriptor())) {
     return absl::DataLossError("the header of image " + record.image_id() + " is malformed");
   }
-  if (data.interface_version() > kImageInterfaceVersion) {
+  if (data.interface_version() != kImageInterfaceVersion) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "the stored image has interface version %d, but flockforkd on %s runs version %d; run "
         "`flockfork serve --detach --replace`",
@@ -100,14 +80,11 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
   image->summary = {data.process_command(), record.memory_bytes(), record.affinity_key(),
                     descriptor->platform()};
   image->descriptor = descriptor;
+  image->pages = reader;
   const auto files = std::make_shared<ImageFiles>(context, record.image_id(), startup_files);
   image->stored_files = files;
-  return OpenedImage{record.image_id(),
-                     image,
-                     std::make_shared<SharedImagePages>(reader),
-                     data.program_description(),
-                     data.default_clone_hosts(),
-                     files};
+  return OpenedImage{record.image_id(), image, data.program_description(),
+                     data.default_clone_hosts(), files};
 }
 
 }  // namespace
@@ -129,12 +106,6 @@ absl::StatusOr<ForkRequest> OpenedImage::MakeForkRequest(
       request.clone_host_names,
       ParseCloneHosts(launch.clone_hosts().empty() ? default_clone_hosts : launch.clone_hosts()));
   return request;
-}
-
-absl::StatusOr<SharedCapturedImage> OpenedImage::AcquireImage() const {
-  const auto launched_image = std::make_shared<CapturedImage>(*image);
-  FF_ASSIGN_OR_RETURN(launched_image->pages, pages->AcquirePages());
-  return launched_image;
 }
 
 std::shared_ptr<const OpenedImage> OpenedImages::FindImage(const std::string& image_id) {

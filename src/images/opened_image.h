@@ -13,18 +13,14 @@
 namespace flockfork {
 
 class ImageFiles;
-class SharedImagePages;
 
 // A stored image that is ready for launches. Its pages come from this host's replica if that is
 // intact, and otherwise from another host's.
 struct OpenedImage {
   absl::StatusOr<ForkRequest> MakeForkRequest(const proto::ImageCall::Launch& launch) const;
-  // Concurrent launches share one cache of pages, which ends with the last of them.
-  absl::StatusOr<SharedCapturedImage> AcquireImage() const;
 
   std::string image_id;
-  SharedCapturedImage image;  // Without `pages`.
-  std::shared_ptr<SharedImagePages> pages;
+  SharedCapturedImage image;
   std::string program_description;
   std::string default_clone_hosts;
   std::shared_ptr<ImageFiles> files;

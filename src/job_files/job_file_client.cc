@@ -14,6 +14,7 @@
 namespace flockfork {
 namespace {
 
+constexpr size_t kMaxConcurrentReads = 8;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMountQueryTimeout = 3s;
 // Beyond the request's own timeout, which the daemon enforces.
@@ -206,7 +207,7 @@ absl::Status JobFileClient::ReadExtents(std::span<const proto::JobFileExtent> ex
   // Otherwise all readers of a sort would ask the same host at once.
   std::ranges::shuffle(calls, std::minstd_rand(GenerateRandom<uint32_t>()));
   std::atomic<bool> has_failed = false;
-  RunInParallel(calls.size(), options.thread_count, [&](size_t index) {
+  RunInParallel(calls.size(), kMaxConcurrentReads, [&](size_t index) {
     if (has_failed) return;
     calls[index].status = RunRead(calls[index], options);
     if (!calls[index].status.ok()) has_failed = true;

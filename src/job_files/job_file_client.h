@@ -33,7 +33,6 @@ struct JobFileReadOptions {
   std::stop_token stop_token;
   JobFileLosses* losses = nullptr;      // If not null, receives the causes of a DataLoss error.
   std::set<std::string> skipped_hosts;  // These count as unreachable without a request.
-  size_t thread_count = 8;              // No further request starts after the first failure.
 };
 
 // Reaches one job's files on all hosts through the daemon of this host. Only a process with the

@@ -14,8 +14,6 @@ constexpr size_t kMaxFailedProbeCount = 12;
 // After those failures, which can all be of one host, one in this many parts still tries.
 constexpr uint32_t kProbeInterval = 64;
 constexpr int kMaxTasksPerPart = 3;
-// The sources include inline bytes, which the controller must not keep for a whole large output.
-constexpr size_t kMaxSourceBytes = 64 << 20;
 
 }  // namespace
 
@@ -49,12 +47,7 @@ std::optional<PartScheduler::Write> PartScheduler::StartWrite() {
     if (!AreAvailable(entry.part.pieces)) continue;
     ++(entry.is_local ? local_write_count_ : task_count_);
     waiting_indexes_.erase(part_index);
-    Write write{DescribePart(entry.part), entry.is_local};
-    if (entry.source.empty() && source_bytes_ < kMaxSourceBytes) {
-      entry.source = write.request.SerializeAsString();
-      source_bytes_ += entry.source.size();
-    }
-    return write;
+    return Write{DescribePart(entry.part), entry.is_local};
   }
   return std::nullopt;
 }
@@ -66,7 +59,6 @@ absl::Status PartScheduler::FinishWrite(uint32_t part_index, const proto::TaskSu
   if (!summary.has_failure()) {
     has_successful_task_ |= !entry.is_local;
     receipts_[part_index] = summary.receipt();
-    receipts_[part_index].set_source(std::move(entry.source));
     parts_.erase(part_index);
     return absl::OkStatus();
   }

@@ -39,7 +39,6 @@ class PartScheduler {
  private:
   struct UnwrittenPart {
     Part part;
-    std::string source;  // For its receipt.
     int failure_count = 0;
     bool is_local = false;
   };
@@ -54,7 +53,6 @@ class PartScheduler {
   std::map<uint32_t, UnwrittenPart> parts_;
   std::set<uint32_t> waiting_indexes_;
   std::vector<proto::PartReceipt> receipts_;
-  size_t source_bytes_ = 0;
   size_t local_write_count_ = 0;
   size_t task_count_ = 0;
   size_t failed_task_count_ = 0;

@@ -1,7 +1,4 @@
 flockfork_list_sources(sources test_sources)
 flockfork_add_library(job_service SOURCES ${sources}
-  LIBRARIES ff_client ff_cluster ff_filter_proto ff_job_files ff_job_hosts_proto ff_maintenance)
+  LIBRARIES ff_client ff_cluster ff_job_files ff_job_hosts_proto ff_maintenance)
 flockfork_add_test(job_service SOURCES ${test_sources} LIBRARIES ff_job_service ff_images ff_store_testing)
-# The fuzz stage would otherwise compile most of the daemon.
-flockfork_add_fuzzer(job_rules SOURCES records/job_rules_fuzzer.cc records/job_rules.cc
-  LIBRARIES ff_base ff_job_calls_proto)

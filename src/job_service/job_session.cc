@@ -7,7 +7,6 @@
 #include "base/fd_wait.h"
 #include "client/framing.h"
 #include "job_service/host/submitter_check.h"
-#include "job_service/host/submitter_files.h"
 #include "job_service/job_submission.h"
 #include "job_service/records/host_call.h"
 #include "job_service/records/job_fork.h"
@@ -91,31 +90,12 @@ class JobSession {
     return record;
   }
 
-  // Sends one reply. Returns an empty string for a confined submitter.
-  absl::StatusOr<std::string> DescribeUnconfinedFiles(const std::string& credentials) const {
-    if (credentials.empty()) {
-      FF_RETURN_IF_ERROR(SendReply({}));
-      return "";
-    }
-    proto::JobRecord probe;
-    probe.set_process_credentials(credentials);
-    const absl::Status status =
-        CheckSubmitterDomain(caller_.connection_fd, host_.GetOptions().guest_socket_path, probe);
-    if (absl::IsFailedPrecondition(status)) return "";
-    FF_RETURN_IF_ERROR(status);
-    return DescribeSubmitterFiles(context_.GetHostName(), credentials);
-  }
-
   absl::Status AttachJob() const {
     FF_ASSIGN_OR_RETURN(proto::JobRecord record, MakeNewRecord());
     record.set_controller_host_name(context_.GetHostName());
-    const std::string credentials =
-        caller_.container_id.empty()
-            ? ReadSubmitterCredentials(caller_.connection_fd, caller_.peer).value_or("")
-            : "";
-    if (!host_.GetOptions().requires_slurm_allocation) record.set_process_credentials(credentials);
-    if (!record.summary().filter_digest().empty()) {
-      FF_ASSIGN_OR_RETURN(*record.mutable_submitter_files(), DescribeUnconfinedFiles(credentials));
+    if (caller_.container_id.empty() && !host_.GetOptions().requires_slurm_allocation) {
+      record.set_process_credentials(
+          ReadSubmitterCredentials(caller_.connection_fd, caller_.peer).value_or(""));
     }
     return host_.ServeSubmitter(caller_.connection_fd, record);
   }
@@ -140,7 +120,6 @@ class JobSession {
     proto::JobRecord& visible = *reply.mutable_record() = record;
     visible.clear_artifacts();
     visible.clear_file_token();
-    visible.clear_submitter_files();
     FF_RETURN_IF_ERROR(SendReply(reply));
     return record;
   }

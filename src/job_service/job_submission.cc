@@ -2,7 +2,6 @@
 
 #include "job_files/job_file_client.h"
 #include "job_service/host/submitter_check.h"
-#include "job_service/host/submitter_files.h"
 #include "protocol/job_id.h"
 #include "store/image_catalog.h"
 #include "store/store_quota.h"
@@ -11,18 +10,12 @@ namespace flockfork {
 namespace {
 
 absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
-                                                 proto::JobRecord record, proto::JobSpec spec) {
+                                                 const proto::JobRecord& record,
+                                                 const proto::JobSpec& spec) {
   FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry image,
                       ImageCatalog(context.etcd).ReadEntry(record.image_id(), GetEtcdDeadline()));
   if (image.record.owner_uid() != GetJobOwner(record.summary().job_id())) {
     return MakeImageNotFoundError(record.image_id());
-  }
-  spec.clear_startup_files();
-  if (!spec.filter_plan().empty()) {
-    FF_ASSIGN_OR_RETURN(
-        *record.mutable_submitter_files(),
-        DescribeSubmitterFiles(context.GetHostName(), record.process_credentials()));
-    FF_ASSIGN_OR_RETURN(*spec.mutable_startup_files(), CaptureStartupFiles(record, spec));
   }
   etcd::TxnRequest request;
   JobStore::AppendCreation(request, record, spec);
@@ -45,8 +38,7 @@ absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& call
                       ReadSubmitterCredentials(caller.connection_fd, caller.peer));
   record.set_image_id(call.image_id());
   record.set_file_token(JobFileClient::GenerateToken());
-  record.set_has_secret_spec(call.spec().has_storage_credentials() ||
-                             !call.spec().filter_plan().empty());
+  record.set_has_secret_spec(call.spec().has_storage_credentials());
 
   for (bool is_checked = false;; is_checked = true) {
     FF_ASSIGN_OR_RETURN(const etcd::KeyValue history_version,

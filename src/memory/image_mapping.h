@@ -1,4 +1,4 @@
-// How a process maps its host's image. See docs/internals/paging.md.
+// How a process maps its host's image. See docs/paging.md.
 #pragma once
 
 #include <vector>

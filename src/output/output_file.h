@@ -10,7 +10,6 @@
 #include "base/status.h"
 #include "base/unique_fd.h"
 #include "output/output_format.h"
-#include "output/output_path.h"
 #include "output/splice_buffer.h"
 #include "results/chunk_codec.h"
 
@@ -59,9 +58,6 @@ class OutputFile {
   // Returns once the file is durable under its real name. First deletes the indexes of the file
   // that it replaces.
   absl::Status Commit();
-
-  // Does all of Commit but the rename. Requires that the file is no stream.
-  absl::StatusOr<PendingRename> StageCommit();
 
   // Calls Write and Commit, and after an error Discard.
   absl::Status CommitContent(std::string_view content);

@@ -15,11 +15,10 @@ struct BinaryFormat {
 };
 
 constexpr std::string_view kGzipMagic = "\x1f\x8b";
-constexpr std::string_view kCramMagic = "CRAM";
 constexpr BinaryFormat kBinaryFormats[] = {
     {".bam", "BAM", "samtools view -b -o", kGzipMagic},
     {".ubam", "BAM", "samtools view -b -o"},
-    {".cram", "CRAM", "samtools view -C -T REFERENCE -o", kCramMagic},
+    {".cram", "CRAM", "samtools view -C -T REFERENCE -o"},
     {".bcf", "BCF", "bcftools view -Ob -o"},
     {".zip", "zip", "zip >"},
     {".gz", "gzip", "bgzip >", kGzipMagic},
@@ -47,8 +46,7 @@ absl::StatusOr<OutputFormatCheck> OutputFormatCheck::Create(const std::filesyste
       "--output %s names a %s file, but flockfork map does not convert to that format; "
       "choose another extension, or use --output - and pipe it into `%s %s`",
       path.string(), format->name, format->encoder, path.string()));
-  const bool needs_encoder = format->magic == kGzipMagic || format->magic == kCramMagic;
-  if (format->magic.empty() || (needs_encoder && !allows_gzip)) {
+  if (format->magic.empty() || (format->magic == kGzipMagic && !allows_gzip)) {
     return check.mismatch_error_;
   }
   return check;

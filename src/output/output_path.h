@@ -34,13 +34,6 @@ std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 // `path` is not writable, or if a rename over it would change more than its contents.
 absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd);
 
-// The arguments of ReplaceFile.
-struct PendingRename {
-  std::filesystem::path temporary_path;
-  std::filesystem::path path;
-  std::vector<std::string> index_paths;
-};
-
 // Durably renames `temporary_path` to `path`, and deletes `index_paths` just before. Once the first
 // entry has changed, the death of the calling process does not stop the replacement.
 absl::Status ReplaceFile(const std::filesystem::path& temporary_path,

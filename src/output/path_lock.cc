@@ -5,16 +5,7 @@
 
 #include <iostream>
 
-#include "output/cleanup_process.h"
-
 namespace flockfork {
-namespace {
-
-std::string FormatStaleSuffix(int number) {
-  return number == 1 ? ".stale" : absl::StrCat(".stale.", number);
-}
-
-}  // namespace
 
 // The lock is on one byte of the directory, so a killed job leaves no file. A directory cannot be
 // opened for an exclusive lock, so each holder takes a shared one and then tests for another.
@@ -37,7 +28,7 @@ absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path) {
 
 absl::StatusOr<std::string> RenameToStaleName(const std::string& path) {
   for (int number = 1;; ++number) {
-    std::string suffix = FormatStaleSuffix(number);
+    std::string suffix = number == 1 ? ".stale" : absl::StrCat(".stale.", number);
     const std::string stale_path = path + suffix;
     // Reserves the name, since NFS lacks RENAME_NOREPLACE.
     const bool is_reserved = mknod(stale_path.c_str(), S_IFREG, /*dev=*/0) == 0;
@@ -58,17 +49,6 @@ absl::Status RenameEarlierFile(const std::filesystem::path& path) {
   std::cerr << "flockfork: the earlier " << path.native() << " is now " << real_path << *suffix
             << '\n';
   return absl::OkStatus();
-}
-
-absl::StatusOr<PendingRename> StageStaleName(const std::filesystem::path& path) {
-  const std::filesystem::path temporary_path = path.parent_path() / GenerateHiddenName();
-  std::error_code error;
-  if (link(path.c_str(), temporary_path.c_str()) != 0) copy_file(path, temporary_path, error);
-  ScheduleCleanup(temporary_path);
-  if (error) return absl::ErrnoToStatus(error.value(), "cannot keep the earlier " + path.native());
-  int number = 1;
-  while (access((path.native() + FormatStaleSuffix(number)).c_str(), F_OK) == 0) ++number;
-  return PendingRename{temporary_path, path.native() + FormatStaleSuffix(number)};
 }
 
 }  // namespace flockfork

@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
-#include "output/output_path.h"
 
 namespace flockfork {
 
@@ -19,9 +18,5 @@ absl::StatusOr<std::string> RenameToStaleName(const std::string& path);
 
 // Renames a regular file at `path` with RenameToStaleName, and says so on standard error.
 absl::Status RenameEarlierFile(const std::filesystem::path& path);
-
-// Gives the regular file at the canonical `path` a second, temporary name. Returns the rename of
-// that to the first unused name of RenameToStaleName.
-absl::StatusOr<PendingRename> StageStaleName(const std::filesystem::path& path);
 
 }  // namespace flockfork

@@ -1,4 +1,4 @@
-// The entry point of paging. See docs/internals/paging.md.
+// The entry point of paging. See docs/paging.md.
 #pragma once
 
 #include <absl/status/statusor.h>

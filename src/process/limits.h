@@ -1,4 +1,4 @@
-// Limits of a forkable process. docs/reference/process-state.md lists them.
+// Limits of a forkable process. docs/process-state.md lists them.
 #pragma once
 
 #include <cstddef>

@@ -42,7 +42,6 @@ struct CloneProcess::State {
                                   FdTable& fd_table);
   absl::StatusOr<std::vector<Tracee>> RebuildGuest(const RestoreRequest& request);
   absl::StatusOr<std::vector<Tracee>> StartCallingThread(const RestoreRequest& request);
-  absl::StatusOr<std::vector<Tracee>> PrepareCommand(const RestoreRequest& request);
   void WaitForRelease(const std::vector<Tracee>& stopped_threads) const;
   absl::Status RunTracer(const RestoreRequest& request);
 
@@ -171,26 +170,6 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::StartCallingThread(
   return stopped_threads;
 }
 
-// Returns the stopped thread.
-absl::StatusOr<std::vector<Tracee>> CloneProcess::State::PrepareCommand(
-    const RestoreRequest& request) {
-  const proto::Descriptor& descriptor = request.descriptor;
-  FF_ASSIGN_OR_RETURN(Restorer restorer,
-                      StartRestorer(descriptor, request.cgroup_fd, request.deadline));
-  FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
-                                                        guest_pidfd.Get(), descriptor));
-  ConfinementRestorer confinement(descriptor, restorer, fd_table);
-  FF_RETURN_IF_ERROR(confinement.PrepareNamespaces(pid, request.view, request.socket_path));
-  FF_RETURN_IF_ERROR(confinement.EnterConfinement(request.deadline));
-  AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
-  for (int index = 0; const int fd : {request.stdin_fd, request.stdout_fd, request.stderr_fd}) {
-    FF_RETURN_IF_ERROR(fd_table.InstallFile(fd, descriptor.open_files(index++)));
-  }
-  FF_RETURN_IF_ERROR(RestoreCommandState(descriptor, restorer, fd_table, *request.view));
-  FF_RETURN_IF_ERROR(EnterExecution(descriptor, *request.command, restorer));
-  return restorer.GetThreads();
-}
-
 // A killed namespace cannot end while its threads are traced, so the end of init ends the wait too.
 void CloneProcess::State::WaitForRelease(const std::vector<Tracee>& stopped_threads) const {
   pollfd entries[] = {{release_event.Get(), POLLIN}, {clone_namespace->GetSocket(), POLLRDHUP}};
@@ -205,8 +184,7 @@ absl::Status CloneProcess::State::RunTracer(const RestoreRequest& request) {
   std::future<absl::Status> result = promise.get_future();
   auto trace_clone = [this, &request, promise = std::move(promise)]() mutable {
     pthread_setname_np(pthread_self(), "ff-restore");
-    const auto stopped_threads =
-        request.command != nullptr ? PrepareCommand(request) : StartCallingThread(request);
+    const auto stopped_threads = StartCallingThread(request);
     promise.set_value(stopped_threads.status());
     if (stopped_threads.ok()) WaitForRelease(*stopped_threads);
   };
@@ -231,11 +209,9 @@ absl::StatusOr<std::unique_ptr<CloneProcess>> CloneProcess::CreateNamespaces() {
 
 absl::Status CloneProcess::Restore(const RestoreRequest& request) {
   FF_CHECK(!state_->tracer.joinable());
-  absl::Status status;
-  if (request.command == nullptr) {
-    status = ValidateDescriptor(request.descriptor);
-    status.Update(CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform()));
-  }
+  absl::Status status = ValidateDescriptor(request.descriptor);
+  if (status.ok())
+    status = CheckPlatformCompatible(request.descriptor.platform(), DetectPlatform());
   if (status.ok()) status = state_->RunTracer(request);
   if (!status.ok()) Kill();
   return status;
@@ -245,7 +221,6 @@ absl::Status CloneProcess::Release(std::span<const std::byte> reply, int attache
   eventfd_write(state_->release_event.Get(), 1);
   if (state_->tracer.joinable()) state_->tracer.join();
   const UniqueFd connection = std::move(state_->connection);
-  if (reply.empty()) return absl::OkStatus();
   return SendToProcess(connection.Get(), reply.data(), reply.size(), attached_fd);
 }
 

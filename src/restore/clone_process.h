@@ -15,7 +15,6 @@
 #include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
 #include "restore/confinement/clone_namespace.h"
-#include "restore/confinement/command_start.h"
 
 namespace flockfork {
 
@@ -44,8 +43,6 @@ struct RestoreRequest {
   int cgroup_fd = -1;
   // By default, the process has the mounts of its host.
   std::shared_ptr<ProcessView> view = std::make_shared<ProcessView>("");
-  // If set, Release executes it, and `descriptor` is from MakeCommandDescriptor. Not owned.
-  const ProcessCommand* command = nullptr;
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called
@@ -64,7 +61,7 @@ class CloneProcess {
   // RunCheckpointAgent. Its other threads stay stopped. A failure kills the clone.
   absl::Status Restore(const RestoreRequest& request);
 
-  // Lets all threads run and writes `reply` to the guest's connection. A command has none.
+  // Lets all threads run and writes `reply` to the guest's connection.
   absl::Status Release(std::span<const std::byte> reply, int attached_fd = -1);
 
   // See ReopenedFiles::CheckUnchanged. Requires that Restore has succeeded.

@@ -281,10 +281,7 @@ absl::Status ValidateProcessState(const proto::Descriptor& descriptor) {
 }  // namespace
 
 absl::Status ValidateDescriptor(const proto::Descriptor& descriptor) {
-  // Stored images have each version from this one on, so no release may raise it.
-  constexpr uint32_t kFirstStoredFormatVersion = 6;
-  if (descriptor.format_version() < kFirstStoredFormatVersion ||
-      descriptor.format_version() > kDescriptorFormatVersion) {
+  if (descriptor.format_version() != kDescriptorFormatVersion) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the descriptor has format version %d and this host reads version %d; install the same "
         "release on all hosts",

@@ -17,14 +17,6 @@ TEST(DescriptorValidationTest, AcceptsAConsistentDescriptor) {
   EXPECT_EQ(GetError(MakeTestDescriptor()), "");
 }
 
-TEST(DescriptorValidationTest, AcceptsTheVersionsOfAllStoredImagesAndNoLaterOne) {
-  proto::Descriptor descriptor = MakeTestDescriptor();
-  for (uint32_t version = 6; version <= kDescriptorFormatVersion + 1; ++version) {
-    descriptor.set_format_version(version);
-    EXPECT_EQ(GetError(descriptor).empty(), version <= kDescriptorFormatVersion) << version;
-  }
-}
-
 TEST(DescriptorValidationTest, NamesTheViolatedCondition) {
   // Text to merge into the valid descriptor, and a part of the expected message.
   const std::pair<const char*, const char*> cases[] = {

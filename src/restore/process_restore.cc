@@ -180,15 +180,6 @@ void RestoreResourceLimits(const proto::Descriptor& descriptor, Restorer& restor
   }
 }
 
-void RestoreAttributes(const proto::Descriptor& descriptor, Restorer& restorer) {
-  RestoreSignalActions(descriptor, restorer);
-  RestoreResourceLimits(descriptor, restorer);
-  SyscallProgram& program = restorer.GetProgram();
-  program.AddCall("umask", SYS_umask, descriptor.umask());
-  program.AddCall("PR_SET_CHILD_SUBREAPER", SYS_prctl, PR_SET_CHILD_SUBREAPER,
-                  descriptor.is_child_subreaper());
-}
-
 // The kernel numbers a process's timers consecutively, so unused IDs are created and deleted.
 void RestorePosixTimers(const proto::Descriptor& descriptor, Restorer& restorer) {
   SyscallProgram& program = restorer.GetProgram();
@@ -252,15 +243,12 @@ absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& 
   FF_RETURN_IF_ERROR(
       RestoreWorkingDirectory(descriptor, restorer, fd_table, view, get_missing_directory));
   FF_RETURN_IF_ERROR(RestoreAddressSpace(descriptor, restorer, fd_table, view));
-  RestoreAttributes(descriptor, restorer);
-  return absl::OkStatus();
-}
-
-absl::Status RestoreCommandState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table, const ProcessView& view) {
-  FF_RETURN_IF_ERROR(
-      RestoreWorkingDirectory(descriptor, restorer, fd_table, view, [] { return -1; }));
-  RestoreAttributes(descriptor, restorer);
+  RestoreSignalActions(descriptor, restorer);
+  RestoreResourceLimits(descriptor, restorer);
+  SyscallProgram& program = restorer.GetProgram();
+  program.AddCall("umask", SYS_umask, descriptor.umask());
+  program.AddCall("PR_SET_CHILD_SUBREAPER", SYS_prctl, PR_SET_CHILD_SUBREAPER,
+                  descriptor.is_child_subreaper());
   return absl::OkStatus();
 }
 

@@ -19,10 +19,6 @@ absl::Status RestoreProcessState(const proto::Descriptor& descriptor, Restorer& 
                                  FdTable& fd_table, const ProcessView& view,
                                  absl::FunctionRef<int()> get_missing_directory);
 
-// The part of RestoreProcessState that execve(2) keeps.
-absl::Status RestoreCommandState(const proto::Descriptor& descriptor, Restorer& restorer,
-                                 FdTable& fd_table, const ProcessView& view);
-
 // Adds the calls that must follow the last change of credentials, and those that start timers.
 void FinishProcessState(const proto::Descriptor& descriptor, Restorer& restorer);
 

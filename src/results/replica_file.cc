@@ -15,7 +15,6 @@ namespace flockfork {
 namespace {
 
 constexpr uint64_t kWritebackBytes = 8 << 20;
-constexpr size_t kMinCachedHashCount = 1024;
 
 absl::Status CheckIsResponsive(const DataDirectory& directory) {
   if (!directory.IsStalled()) return absl::OkStatus();
@@ -42,10 +41,10 @@ class ReplicaRead {
     if (!reader.ok()) return ReportDamage(reader.status());
     if (offset == end) return absl::OkStatus();
 
-    FF_ASSIGN_OR_RETURN(const SharedChunkHashes hashes, LoadChunkHashes(*reader, offset));
+    FF_ASSIGN_OR_RETURN(const std::vector<ChunkHash> hashes, LoadChunkHashes(*reader));
     while (offset < end) {
       FF_ASSIGN_OR_RETURN(const DecodedChunk chunk, ReadChunk(*reader, offset / kChunkBytes));
-      if (hashes != nullptr && ComputeChunkHash(chunk.bytes) != (*hashes)[offset / kChunkBytes]) {
+      if (!hashes.empty() && ComputeChunkHash(chunk.bytes) != hashes[offset / kChunkBytes]) {
         return ReportDamage(absl::DataLossError(absl::StrCat("wrong hash at offset ", offset)));
       }
       auto bytes = chunk.bytes.subspan(offset % kChunkBytes);
@@ -71,24 +70,19 @@ class ReplicaRead {
     return DecodedChunk{*chunk, *bytes};
   }
 
-  absl::StatusOr<SharedChunkHashes> LoadChunkHashes(ReplicaReader& reader, uint64_t offset) {
-    ChunkHashCache& cache = directory_.GetChunkHashCache();
-    SharedChunkHashes hashes = cache.FindHashes(key_);
+  absl::StatusOr<std::vector<ChunkHash>> LoadChunkHashes(ReplicaReader& reader) {
     if (record_.digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
-      // An audit starts at offset 0, and must also find damaged hashes in the file.
-      if (hashes != nullptr && offset > 0) return hashes;
-      auto stored_hashes = reader.ReadChunkHashes();
-      if (!stored_hashes.ok()) return ReportDamage(stored_hashes.status());
-      hashes = std::make_shared<std::vector<ChunkHash>>(*std::move(stored_hashes));
-      if (hashes->size() >= kMinCachedHashCount) cache.AddHashes(key_, hashes);
+      auto hashes = reader.ReadChunkHashes();
+      if (!hashes.ok()) return ReportDamage(hashes.status());
       return hashes;
     }
-    if (hashes != nullptr) return hashes;
     // Only the whole file can be checked against this kind of digest.
+    ChunkHashCache& cache = directory_.GetChunkHashCache();
+    if (auto hashes = cache.FindHashes(key_); !hashes.empty()) return hashes;
     ResultHasher hasher(record_.digest_kind());
     while (hasher.GetSize() < record_.size_bytes()) {
       const auto chunk = ReadChunk(reader, hasher.GetSize() / kChunkBytes);
-      if (!chunk.ok() && accepts_checksums_) return nullptr;
+      if (!chunk.ok() && accepts_checksums_) return std::vector<ChunkHash>();
       FF_RETURN_IF_ERROR(chunk.status());
       hasher.AppendChunk(chunk->bytes);
       FF_RETURN_IF_ERROR(consume_({}));
@@ -96,9 +90,8 @@ class ReplicaRead {
     if (hasher.MakeRecord().digest() != record_.digest()) {
       return ReportDamage(absl::DataLossError("the contents do not match the digest"));
     }
-    hashes = std::make_shared<std::vector<ChunkHash>>(hasher.GetChunkHashes());
-    cache.AddHashes(key_, hashes);
-    return hashes;
+    cache.AddHashes(key_, hasher.GetChunkHashes());
+    return hasher.GetChunkHashes();
   }
 
   absl::Status ReportDamage(const absl::Status& cause) const {

@@ -133,7 +133,7 @@ TEST_F(ReplicaFileTest, DetectsDamageToCompressedFile) {
   }
 }
 
-// The example in docs/internals/stored-formats.md.
+// The example in docs/stored-formats.md.
 TEST_F(ReplicaFileTest, KeepsItsFormat) {
   EXPECT_EQ(absl::BytesToHexString(GetValue(ReadTextFile(GetPath(WriteReplica("123456789"))))),
             "4646524553554c54"

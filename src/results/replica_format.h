@@ -1,4 +1,4 @@
-// The layout of a replica file. docs/internals/stored-formats.md specifies it.
+// The layout of a replica file. docs/stored-formats.md specifies it.
 #pragma once
 
 #include <absl/status/statusor.h>

@@ -7,4 +7,3 @@ flockfork_add_library(storage SOURCES ${sources} LIBRARIES
   ff_job_files ff_output ff_process ff_storage_proto OpenSSL::Crypto PkgConfig::tinyxml2 ZLIB::ZLIB)
 target_include_directories(ff_storage SYSTEM PRIVATE ${CURL_INCLUDE_DIRS})
 flockfork_add_test(storage SOURCES ${test_sources} LIBRARIES ff_storage)
-flockfork_add_fuzzer(server_reply SOURCES server_reply_fuzzer.cc LIBRARIES ff_storage)

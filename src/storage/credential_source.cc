@@ -49,7 +49,9 @@ std::string GetJsonText(const nlohmann::json& object, const char* key) {
 }  // namespace
 
 void RemoveCredentialVariables() {
-  for (const char* name : kCredentialVariables) unsetenv(name);
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"}) {
+    unsetenv(name);
+  }
 }
 
 absl::StatusOr<std::shared_ptr<CredentialSource>> CredentialSource::Load(

@@ -12,9 +12,6 @@
 
 namespace flockfork {
 
-inline constexpr const char* kCredentialVariables[] = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY",
-                                                       "AWS_SESSION_TOKEN"};
-
 // Keeps AWS's keys out of the environment of later children, and so out of their images. The
 // calling process must have one thread.
 void RemoveCredentialVariables();

@@ -1,7 +1,7 @@
 #include "storage/destination.h"
 
 #include "output/cleanup_process.h"
-#include "output/output_format.h"
+#include "output/output_file.h"
 #include "output/output_path.h"
 #include "storage/s3_output.h"
 #include "storage/shared_output.h"
@@ -52,16 +52,7 @@ absl::Status FinishDestination(const absl::Status& status, const proto::Destinat
   return AddUrl(status, destination.name());
 }
 
-std::function<void(const std::string&)>& GetUploadObserver() {
-  static auto* const observe = new std::function<void(const std::string&)>([](const auto&) {});
-  return *observe;
-}
-
 }  // namespace
-
-void SetUploadObserver(std::function<void(const std::string&)> observe) {
-  GetUploadObserver() = std::move(observe);
-}
 
 bool IsStreamOutput(const std::string& name) {
   if (IsUrl(name)) return false;
@@ -79,7 +70,6 @@ absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
   destination.set_name(name);
   destination.set_epoch(options.epoch);
   destination.set_has_index(options.has_index);
-  if (IsS3Url(name)) GetUploadObserver()(name);
   FF_RETURN_IF_ERROR(AddUrl(
       IsS3Url(name) ? BeginS3Output(destination, access) : BeginSharedOutput(destination), name));
   if (!options.outlives_process) ScheduleAbort(destination, access);
@@ -107,21 +97,6 @@ absl::StatusOr<proto::PartReceipt> WritePart(const proto::Destination& destinati
   return receipt;
 }
 
-absl::Status RepairParts(const proto::Destination& destination,
-                         std::span<const proto::PartReceipt> parts, const PartLoader& load_part,
-                         const StorageAccess& access) {
-  const auto lost_parts = OpenStorage(destination, access)->FindLostParts(parts);
-  FF_RETURN_IF_ERROR(AddUrl(lost_parts.status(), destination.name()));
-  for (const proto::PartReceipt& part : *lost_parts) {
-    FF_ASSIGN_OR_RETURN(const std::string bytes, load_part(part));
-    uint64_t offset = 0;
-    for (const proto::PartReceipt& other : parts.first(part.part_index()))
-      offset += other.size_bytes();
-    FF_RETURN_IF_ERROR(WritePart(destination, part.part_index(), offset, bytes, access).status());
-  }
-  return absl::OkStatus();
-}
-
 absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
                                const StorageAccess& access) {
@@ -146,6 +121,13 @@ absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination&
   FF_RETURN_IF_ERROR(
       AddUrl(OpenStorage(destination, access)->TransferParts(successor), destination.name()));
   return successor;
+}
+
+absl::Status WriteWholeOutput(const std::string& name, std::string_view content,
+                              const StorageAccess& access) {
+  if (IsS3Url(name)) return AddUrl(PutS3Object(name, content, access), name);
+  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(name));
+  return file.CommitContent(content);
 }
 
 }  // namespace flockfork

@@ -5,7 +5,6 @@
 // AbortDestination and a new destination.
 #pragma once
 
-#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,14 +25,8 @@ struct OutputIndex {
   std::string content;
 };
 
-// Returns the bytes of a part that has been written.
-using PartLoader = std::function<absl::StatusOr<std::string>(const proto::PartReceipt&)>;
-
 // Returns whether `name` is "-", a descriptor link, a FIFO or a device.
 bool IsStreamOutput(const std::string& name);
-
-// Makes BeginDestination pass the URL of each upload to `observe` first. Not thread-safe.
-void SetUploadObserver(std::function<void(const std::string&)> observe);
 
 // `name` is a path or an s3:// URL. Fails if the output could not be created or replaced.
 absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
@@ -49,15 +42,8 @@ absl::StatusOr<proto::PartReceipt> WritePart(const proto::Destination& destinati
                                              uint32_t part_index, uint64_t offset,
                                              std::string_view bytes, const StorageAccess& access);
 
-// Writes the `parts` again that the storage has acknowledged and then lost.
-absl::Status RepairParts(const proto::Destination& destination,
-                         std::span<const proto::PartReceipt> parts, const PartLoader& load_part,
-                         const StorageAccess& access);
-
 // Deletes the indexes of an earlier output, and then publishes the output and `index`. `parts` has
-// all parts in their order, and is empty for an empty output. DataLoss asks for RepairParts. Unless
-// the epoch is 0, call AbortDestination afterwards: until then, a successor detects the commit of a
-// file that was moved.
+// all parts in their order, and is empty for an empty output.
 absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
                                const StorageAccess& access);
@@ -71,5 +57,9 @@ absl::Status AbortDestination(const proto::Destination& destination, const Stora
 // its index are published, and DataLoss if the caller must begin a new destination.
 absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination& destination,
                                                        uint64_t epoch, const StorageAccess& access);
+
+// Replaces the small file or object `name`, such as a report, or writes to the stream `name`.
+absl::Status WriteWholeOutput(const std::string& name, std::string_view content,
+                              const StorageAccess& access);
 
 }  // namespace flockfork

@@ -14,10 +14,6 @@ class DestinationStorage {
                                                 std::string_view bytes) const = 0;
   virtual absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
                                    const OutputIndex& index) const = 0;
-  virtual absl::StatusOr<std::vector<proto::PartReceipt>> FindLostParts(
-      std::span<const proto::PartReceipt> /*parts*/) const {
-    return std::vector<proto::PartReceipt>();
-  }
   virtual absl::Status DeleteParts() const = 0;
   // `successor` is a copy of the destination with the new epoch.
   virtual absl::Status TransferParts(proto::Destination& successor) const = 0;

@@ -23,12 +23,6 @@ absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const st
   return input->location;
 }
 
-absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveReference(
-    const std::string& name) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name, /*is_reference=*/true));
-  return input->location;
-}
-
 absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url) {
   FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url));
   return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });
@@ -36,9 +30,7 @@ absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std
 
 bool JobStorage::HasInputWithoutLocation() {
   const absl::MutexLock lock(&mutex_);
-  return std::ranges::any_of(inputs_, [](const auto& entry) {
-    return !entry.second.location && !entry.second.is_reference;
-  });
+  return std::ranges::any_of(inputs_, [](const auto& entry) { return !entry.second.location; });
 }
 
 absl::Status JobStorage::CheckInputs() {
@@ -53,19 +45,17 @@ absl::Status JobStorage::CheckInputs() {
 absl::Status JobStorage::CheckInputPaths() {
   const absl::MutexLock lock(&mutex_);
   for (const auto& [name, input] : inputs_) {
-    if (input.fd.IsValid() && !input.is_reference && data_path_ == DataPath::kDirect) {
+    if (input.fd.IsValid() && data_path_ == DataPath::kDirect) {
       FF_RETURN_IF_ERROR(ReadSharedFile(input.file_version, /*offset=*/0, {}));
     }
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name,
-                                                               bool is_reference) {
+absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name) {
   const absl::MutexLock lock(&mutex_);
   if (!inputs_.contains(name)) {
-    FF_ASSIGN_OR_RETURN(inputs_[name], IsUrl(name) ? OpenUrl(name) : OpenFile(name, is_reference));
-    inputs_[name].is_reference = is_reference;
+    FF_ASSIGN_OR_RETURN(inputs_[name], IsUrl(name) ? OpenUrl(name) : OpenFile(name));
   }
   return &inputs_.at(name);
 }
@@ -81,7 +71,7 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenUrl(const std::string& url) co
   return input;
 }
 
-absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path, bool is_reference) {
+absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) {
   Input input;
   if (IsStreamInput(path)) return input;
   input.fd.Reset(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -93,7 +83,7 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path, 
   }
   proto::Location& location = input.location.emplace(input.file_version);
   if (data_path_ == DataPath::kSubmitter) location.clear_shared_file();
-  if (data_path_ == DataPath::kDirect && !is_reference) return input;
+  if (data_path_ == DataPath::kDirect) return input;
   const absl::StatusOr<proto::JobFileName> job_file = lease_.PublishFile(input.fd.Get());
   if (absl::IsUnavailable(job_file.status())) return job_file.status();
   if (job_file.ok()) {

@@ -38,8 +38,6 @@ class JobStorage {
   // only this process can read the lane, as for a stream, a URL for OpenUrlStream, or a file that
   // the daemon does not accept.
   absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name);
-  // The same, but on every data path, hosts that lack the file read it from this one.
-  absl::StatusOr<std::optional<proto::Location>> ResolveReference(const std::string& name);
   // Returns whether ResolveInput has returned nothing for any lane.
   bool HasInputWithoutLocation();
 
@@ -60,15 +58,14 @@ class JobStorage {
   struct Input {
     std::optional<proto::Location> location;
     UrlDescription url_description;
-    bool is_reference = false;
     // Of a regular file.
     UniqueFd fd;
     proto::Location file_version;
   };
 
-  absl::StatusOr<const Input*> FindInput(const std::string& name, bool is_reference = false);
+  absl::StatusOr<const Input*> FindInput(const std::string& name);
   absl::StatusOr<Input> OpenUrl(const std::string& url) const;
-  absl::StatusOr<Input> OpenFile(const std::string& path, bool is_reference);
+  absl::StatusOr<Input> OpenFile(const std::string& path);
 
   const DataPath data_path_;
   const std::shared_ptr<CredentialSource> credentials_;

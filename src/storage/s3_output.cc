@@ -4,6 +4,7 @@
 #include <tinyxml2.h>
 
 #include "base/random.h"
+#include "base/sleep.h"
 #include "output/output_path.h"
 #include "storage/s3_request.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
 constexpr uint64_t kMaxPartBytes = uint64_t{5} << 30;
 constexpr uint32_t kMaxPartCount = 10'000;
+constexpr Duration kMissingPartTimeout = 10s;
+constexpr Duration kMissingPartInterval = 200ms;
 constexpr char kObjectIdHeader[] = "x-amz-meta-flockfork-id";
 
 absl::StatusOr<HttpResponse> SendCheckedRequest(const HttpRequest& request,
@@ -20,18 +23,6 @@ absl::StatusOr<HttpResponse> SendCheckedRequest(const HttpRequest& request,
   FF_ASSIGN_OR_RETURN(HttpResponse response, SendHttpRequest(request, access));
   FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
   return response;
-}
-
-absl::Status PutS3Object(const std::string& url, std::string_view content,
-                         const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(HttpRequest request,
-                      MakeS3Request("PUT", url, access.credentials, {}, content));
-  return SendCheckedRequest(request, access).status();
-}
-
-std::string GetChildText(const tinyxml2::XMLElement& element, const char* name) {
-  const tinyxml2::XMLElement* const child = element.FirstChildElement(name);
-  return child != nullptr && child->GetText() != nullptr ? child->GetText() : "";
 }
 
 std::string FormatPartList(std::span<const proto::PartReceipt> parts) {
@@ -62,16 +53,17 @@ class S3Output final : public DestinationStorage {
     if (receipts.empty()) {  // An upload needs a part.
       FF_ASSIGN_OR_RETURN(*receipts.emplace_back().mutable_etag(), WritePart(0, 0, ""));
     }
-    FF_RETURN_IF_ERROR(CompleteUpload(receipts));
+    // MinIO hides a part while a repeated write replaces it.
+    const TimePoint deadline = Clock::now() + kMissingPartTimeout;
+    absl::Status status = CompleteUpload(receipts);
+    while (absl::IsDataLoss(status) && Clock::now() < deadline &&
+           SleepUnlessStopped(kMissingPartInterval, access_.stop_token)) {
+      status = CompleteUpload(receipts);
+    }
+    FF_RETURN_IF_ERROR(status);
     if (index.suffix.empty()) return absl::OkStatus();
     return AddContext(PutS3Object(destination_.name() + index.suffix, index.content, access_),
                       "the object is complete, but its index is missing");
-  }
-
-  absl::StatusOr<std::vector<proto::PartReceipt>> FindLostParts(
-      std::span<const proto::PartReceipt> parts) const override {
-    std::vector<proto::PartReceipt> receipts(parts.begin(), parts.end());
-    return RefreshReceipts(receipts);
   }
 
   absl::Status DeleteParts() const override {
@@ -90,24 +82,13 @@ class S3Output final : public DestinationStorage {
                : absl::DataLossError("its upload has ended without a complete output");
   }
 
-  absl::Status AbortIfEmpty() const {
-    FF_ASSIGN_OR_RETURN(const HttpResponse response, CallUpload("GET", {{"max-parts", "1"}}));
-    std::map<uint32_t, std::string> etags;
-    ParseStoredParts(response.body, etags);
-    return etags.empty() ? DeleteParts() : absl::OkStatus();
-  }
-
  private:
   using IndexEtags = std::map<std::string, std::string>;  // By URL.
 
   absl::Status CompleteUpload(std::vector<proto::PartReceipt> receipts) const {
     // While the upload exists, no successor has published it. So these indexes are older.
     FF_ASSIGN_OR_RETURN(const IndexEtags old_indexes, FindIndexes());
-    FF_ASSIGN_OR_RETURN(const auto lost_parts, RefreshReceipts(receipts));
-    if (!lost_parts.empty()) {  // The completion would fail, so no index is deleted.
-      return absl::DataLossError(
-          absl::StrFormat("part %d is missing or has other bytes", lost_parts[0].part_index() + 1));
-    }
+    FF_RETURN_IF_ERROR(CheckStoredParts(receipts));
     for (const auto& [url, etag] : old_indexes) {
       FF_RETURN_IF_ERROR(AddContext(DeleteObject(url, etag), "deleting " + url));
     }
@@ -165,16 +146,14 @@ class S3Output final : public DestinationStorage {
     return SendCheckedRequest(request, access_).status();
   }
 
-  // Returns the lost parts. Where a repeated write of equal bytes changes the ETag, takes the
-  // current one.
-  absl::StatusOr<std::vector<proto::PartReceipt>> RefreshReceipts(
-      std::vector<proto::PartReceipt>& receipts) const {
-    std::vector<proto::PartReceipt> lost_parts;
+  // Fails before an index is deleted if the completion would fail. Where a repeated write of equal
+  // bytes changes the ETag, takes the current one.
+  absl::Status CheckStoredParts(std::vector<proto::PartReceipt>& receipts) const {
     std::map<uint32_t, std::string> etags;
     for (std::string marker = "0"; !marker.empty();) {
       const absl::StatusOr<HttpResponse> response =
           CallUpload("GET", {{"part-number-marker", marker}});
-      if (absl::IsPermissionDenied(response.status())) return lost_parts;
+      if (absl::IsPermissionDenied(response.status())) return absl::OkStatus();
       FF_RETURN_IF_ERROR(response.status());
       const size_t earlier_count = etags.size();
       ParseStoredParts(response->body, etags);
@@ -187,10 +166,11 @@ class S3Output final : public DestinationStorage {
       if (upload_.has_random_etags() && !etag.empty()) receipt.set_etag(etag);
       if (absl::StrReplaceAll(etag, {{"\"", ""}}) !=
           absl::StrReplaceAll(receipt.etag(), {{"\"", ""}})) {
-        lost_parts.push_back(receipt);
+        return absl::DataLossError(
+            absl::StrFormat("part %d is missing or has other bytes", receipt.part_index() + 1));
       }
     }
-    return lost_parts;
+    return absl::OkStatus();
   }
 
   static void ParseStoredParts(const std::string& xml, std::map<uint32_t, std::string>& etags) {
@@ -239,23 +219,11 @@ std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& desti
   return std::make_unique<S3Output>(destination, access);
 }
 
-absl::Status AbortEmptyUploads(const std::string& url, const StorageAccess& access) {
-  const std::string key = url.substr(url.find('/', std::size("s3://")) + 1);
-  FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeS3Request("GET", url, access.credentials,
-                                                               {{"uploads", ""}, {"prefix", key}}));
-  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendCheckedRequest(request, access));
-  tinyxml2::XMLDocument document;
-  document.Parse(response.body.data(), response.body.size());
-  if (document.RootElement() == nullptr) return absl::DataLossError("the reply is not XML");
-  for (const tinyxml2::XMLElement* upload = document.RootElement()->FirstChildElement("Upload");
-       upload != nullptr; upload = upload->NextSiblingElement("Upload")) {
-    if (GetChildText(*upload, "Key") != key) continue;
-    proto::Destination destination;
-    destination.set_name(url);
-    destination.mutable_s3_upload()->set_upload_id(GetChildText(*upload, "UploadId"));
-    FF_RETURN_IF_ERROR(S3Output(destination, access).AbortIfEmpty());
-  }
-  return absl::OkStatus();
+absl::Status PutS3Object(const std::string& url, std::string_view content,
+                         const StorageAccess& access) {
+  FF_ASSIGN_OR_RETURN(HttpRequest request,
+                      MakeS3Request("PUT", url, access.credentials, {}, content));
+  return SendCheckedRequest(request, access).status();
 }
 
 }  // namespace flockfork

@@ -15,7 +15,7 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
 std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& destination,
                                                  const StorageAccess& access);
 
-// Aborts each upload of `url` that has no part. Needs the permission to list uploads.
-absl::Status AbortEmptyUploads(const std::string& url, const StorageAccess& access);
+absl::Status PutS3Object(const std::string& url, std::string_view content,
+                         const StorageAccess& access);
 
 }  // namespace flockfork

@@ -11,8 +11,7 @@ namespace flockfork {
 
 using S3Query = std::map<std::string, std::string>;
 
-// `url` is s3://BUCKET/KEY. A query with "prefix" addresses the bucket. The result refers to
-// `body`.
+// `url` is s3://BUCKET/KEY. The result refers to `body`.
 absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::string& url,
                                           const proto::StorageCredentials& credentials,
                                           const S3Query& query = {}, std::string_view body = {});

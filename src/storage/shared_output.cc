@@ -93,7 +93,6 @@ class SharedOutput final : public DestinationStorage {
   absl::Status CreateFiles(proto::Destination& destination) const {
     struct stat status {};
     if (!CreateFile(GetPath("data"), "") || !CreateLease() ||
-        (epoch_ != 0 && !CreateFile(GetMarkerPath(), "")) ||
         stat(GetPath("data").c_str(), &status) != 0) {
       return MakeWriteError();
     }
@@ -136,14 +135,13 @@ class SharedOutput final : public DestinationStorage {
     std::ranges::move(ListIndexPaths(file_.given_path()), std::back_inserter(old_index_paths));
     FF_RETURN_IF_ERROR(ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths));
     if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path));
-    if (epoch_ == 0) RemoveDirectory().IgnoreError();
+    RemoveDirectory().IgnoreError();
     return absl::OkStatus();
   }
 
   absl::Status DeleteParts() const override {
     for (const StagedFile& file : ListFiles("data")) {
       if (file.epoch > epoch_) return absl::OkStatus();
-      if (unlink(GetMarkerPath().c_str()) != 0 && errno != ENOENT) return MakeWriteError();
       // A failure can mean that a successor has just renamed it.
       if (unlink(file.path.c_str()) != 0 && errno == ENOENT && epoch_ != UINT64_MAX) {
         return absl::OkStatus();
@@ -174,19 +172,6 @@ class SharedOutput final : public DestinationStorage {
 
   std::string GetPath(const char* kind) const {
     return absl::StrCat(directory_, "/", kind, ".", epoch_);
-  }
-
-  // Each deletion starts with this file. While it exists, only a commit can have taken the data.
-  std::string GetMarkerPath() const { return directory_ + "/intact"; }
-
-  bool HasMarkerWithoutData() const {
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
-         entry.increment(error)) {
-      if (entry->path().stem() == "data" || entry->path().stem() == "copy") return false;
-    }
-    // Unlike access(2), open(2) makes an NFS client revalidate its cache.
-    return !error && UniqueFd(open(GetMarkerPath().c_str(), O_RDONLY | O_CLOEXEC)).IsValid();
   }
 
   std::vector<StagedFile> ListFiles(const std::string& kind) const {
@@ -265,22 +250,18 @@ class SharedOutput final : public DestinationStorage {
   }
 
   absl::Status FinishInterruptedCommit() const {
-    // One listing can miss a file that is being renamed.
-    const bool was_renamed = HasMarkerWithoutData();
     const bool is_published =
-        (was_renamed && HasMarkerWithoutData()) ||
         ReadFileIdentity(file_.real_path()) == std::pair(file_.inode(), file_.birth_time_ns());
     if (const std::vector<StagedFile> files = ListFiles("index"); is_published && !files.empty()) {
       FF_RETURN_IF_ERROR(PublishIndex(std::ranges::max(files, {}, &StagedFile::epoch).path));
     }
-    if (!is_published) RemoveDirectory().IgnoreError();
+    RemoveDirectory().IgnoreError();
     return is_published ? absl::AlreadyExistsError("output " + name_ + " is published")
                         : absl::DataLossError("the staging file of output " + name_ + " is lost");
   }
 
   // NFS and FUSE give a deleted file that is still open a hidden name, which keeps the directory.
   absl::Status RemoveDirectory() const {
-    unlink(GetMarkerPath().c_str());
     std::error_code error;
     for (int attempt = 0; attempt < kMaxRemovalAttempts; ++attempt) {
       std::filesystem::remove_all(directory_, error);

@@ -112,23 +112,6 @@ TEST_F(SharedOutputTest, TakeoverKeepsPartsAndFencesEarlierEpochs) {
   EXPECT_TRUE(absl::IsAlreadyExists(TakeOverDestination(third, 10, {}).status()));
 }
 
-TEST_F(SharedOutputTest, SuccessorDetectsCommitOfMovedFile) {
-  const proto::Destination first = GetValue(BeginDestination(path_, {.epoch = 1}, {}));
-  ASSERT_OK(CommitParts(first, {WriteText(first, 0, "abc")}));
-  std::filesystem::rename(path_, path_ + ".moved");
-  EXPECT_TRUE(absl::IsAlreadyExists(TakeOverDestination(first, 2, {}).status()));
-  EXPECT_TRUE(absl::IsAlreadyExists(TakeOverDestination(first, 3, {}).status()));
-  ASSERT_OK(AbortDestination(first, {}));
-  EXPECT_THAT(ListNames(), ElementsAre("out.sam.moved"));
-}
-
-TEST_F(SharedOutputTest, InterruptedCopyIsNoCommit) {
-  const proto::Destination first = GetValue(BeginDestination(path_, {.epoch = 1}, {}));
-  const std::string& directory = first.shared_file().staging_directory().path();
-  std::filesystem::rename(directory + "/data.1", directory + "/copy.1");
-  EXPECT_TRUE(absl::IsDataLoss(TakeOverDestination(first, 2, {}).status()));
-}
-
 TEST_F(SharedOutputTest, HighestEpochAbortsAnyOwner) {
   proto::Destination first = GetValue(BeginDestination(path_, {}, {}));
   const proto::Destination second = GetValue(TakeOverDestination(first, 1, {}));

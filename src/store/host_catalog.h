@@ -37,14 +37,7 @@ class HostCatalog {
   absl::StatusOr<int64_t> CountLiveHosts(TimePoint deadline);
   absl::StatusOr<bool> IsDraining(const std::string& host_name, TimePoint deadline);
   // Works whether the host is up or down.
-  // A change also deletes the host's successor.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
-
-  // See kSuccessorPrefix. Returns an empty name if there is none.
-  absl::StatusOr<std::string> ReadSuccessor(const std::string& host_name, TimePoint deadline);
-  // Returns Aborted unless `host_name` is draining. The entry outlasts ForgetHost.
-  absl::Status SetSuccessor(const std::string& host_name, const std::string& successor_name,
-                            TimePoint deadline);
   // Removes a host that is down from the listing.
   absl::Status ForgetHost(const std::string& host_name, TimePoint deadline);
 

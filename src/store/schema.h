@@ -1,4 +1,4 @@
-// The keys and values in etcd. docs/internals/stored-formats.md describes them.
+// The keys and values in etcd. docs/stored-formats.md describes them.
 #pragma once
 
 #include <map>
@@ -25,8 +25,6 @@ inline constexpr char kShutdownPrefix[] = "/flockfork/directory/shutdowns/";
 // Rewritten by each change of a host's is_draining.
 inline constexpr char kLastDrainKey[] = "/flockfork/directory/last-drain";
 inline constexpr char kKnownHostPrefix[] = "/flockfork/known-hosts/";
-// By draining host: the name of the host that has copies of its job files. Only a hint for readers.
-inline constexpr char kSuccessorPrefix[] = "/flockfork/successors/";
 inline constexpr char kImageListingPrefix[] = "/flockfork/images/";
 inline constexpr char kSummaryPrefix[] = "/flockfork/summaries/";
 inline constexpr char kTombstonePrefix[] = "/flockfork/tombstones/";

@@ -1,4 +1,4 @@
-// A clone's share of its host's CPU time by cgroup weights. See docs/reference/resources.md.
+// The part of a host's CPU time that cgroup weights give to a clone. See docs/resources.md.
 #pragma once
 
 #include <optional>

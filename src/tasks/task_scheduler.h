@@ -1,5 +1,5 @@
-// Decides which worker runs which task, without threads, sockets or a clock. See
-// src/tasks/README.md for the rules, and journal/task-scheduling.md for their constants.
+// Decides which worker runs which task, without threads, sockets or a clock. docs/tasks.md has the
+// rules, and journal/task-scheduling.md the reasons for their constants.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -174,7 +174,6 @@ class TaskScheduler {
     return statistics_.at(task.task_class.kind).median;
   }
   bool AreMostWorkersOverdue(TimePoint now) const;
-  bool IsBehindOtherRuns(uint64_t task_id) const;
   void SelectRepeats(const OutputBacklog& backlog, TimePoint now);
   void StartRepeats(std::vector<Repeat>& repeats, TimePoint now);
 

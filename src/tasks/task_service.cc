@@ -181,13 +181,10 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
 }
 
 absl::Status TaskService::RecordOutcome(const TaskQueue& queue, const std::string& fork_id) {
-  if (!queue.AwaitsCompletion() && !queue.IsComplete()) return absl::OkStatus();
+  const bool awaits_completion = queue.AwaitsCompletion();
+  if (!awaits_completion && !queue.IsComplete()) return absl::OkStatus();
+  const auto outcome = awaits_completion ? proto::ForkRecord::TASKS_FINISHED : queue.GetOutcome();
   const auto set_outcome = [&](proto::ForkRecord& record) {
-    // The owner can have confirmed and exited while etcd was unreachable. A marker that is created
-    // afterwards would deny that.
-    const bool awaits_completion = queue.AwaitsCompletion();
-    if (!awaits_completion && !queue.IsComplete()) return false;
-    const auto outcome = awaits_completion ? proto::ForkRecord::TASKS_FINISHED : queue.GetOutcome();
     // With stdout_is_result, a failed clone means a missing result.
     if (record.task_outcome() == outcome || record.stdout_is_result()) return false;
     // After a kill, or if another thread has recorded a later outcome.
@@ -265,8 +262,6 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   };
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);
-  std::erase_if(preemptible_attempts_, [](const auto& entry) { return entry.second.expired(); });
-  if (state->record.is_preemptible()) preemptible_attempts_[hello.fork_id] = attempt;
 
   std::thread([worker, source, revision = state->revision, is_elastic = state->record.is_elastic(),
                weak_attempt = std::weak_ptr(attempt)]() mutable {
@@ -306,23 +301,6 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue
   if (!entry) return MakeQueueLostError();
   if (entry->owner.uid != owner_uid) return absl::PermissionDeniedError("owner_uid differs");
   return entry->queue;
-}
-
-void TaskService::SuspendClone(const std::string& fork_id, const std::string& reason,
-                               Duration grace_period) {
-  std::shared_ptr<CloneAttempt> attempt;  // Its destructor must not run under mutex_.
-  const absl::MutexLock lock(&mutex_);
-  attempt = preemptible_attempts_[fork_id].lock();
-  const auto entry = workers_.find(attempt.get());
-  if (entry == workers_.end() || !entry->second->StopClaims()) return;
-  spdlog::info("fork_id={} suspends its clone, because {}", fork_id, reason);
-  std::thread([worker = entry->second, weak_attempt = std::weak_ptr(attempt), reason,
-               deadline = Clock::now() + grace_period] {
-    worker->FinishHeldTasks(deadline);
-    if (const std::shared_ptr<CloneAttempt> clone = weak_attempt.lock()) {
-      clone->Kill({.failure_reason = reason, .is_suspension = true});
-    }
-  }).detach();
 }
 
 size_t TaskService::CountUsedQueues() {

@@ -34,13 +34,6 @@ class TaskWorker : private TaskStream::Handler {
     return !held_tasks_.empty();
   }
 
-  // Returns the unclaimed tasks to the queue, and lets the clone claim no more. Returns false after
-  // the first call.
-  bool StopClaims();
-  // Waits until the clone holds no task or `deadline` passes, and then briefly for the queue's
-  // receipt of its outputs.
-  void FinishHeldTasks(TimePoint deadline);
-
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
   absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit);
   // Returns the destination for the argument of CompleteTask.
@@ -101,7 +94,6 @@ class TaskWorker : private TaskStream::Handler {
   // that comes too late, so that a clone which polls rarely gets its tasks.
   Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
   bool has_output_after_last_claim_ ABSL_GUARDED_BY(mutex_) = false;
-  bool are_claims_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_host_fault_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;

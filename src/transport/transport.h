@@ -1,4 +1,4 @@
-// Distributes the pages of frozen images between hosts. See docs/internals/protocol.md.
+// Distributes the pages of frozen images between hosts. See docs/protocol.md.
 #pragma once
 
 #include <absl/status/statusor.h>

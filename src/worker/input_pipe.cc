@@ -8,8 +8,6 @@ namespace {
 constexpr int kPipeBytes = 1 << 20;  // The default of fs.pipe-max-size.
 constexpr int kFastqLineCount = 4;
 
-}  // namespace
-
 // For the first record, npos + 1 wraps to 0.
 size_t FindLastRecordOffset(std::string_view text) {
   if (text.starts_with('>')) return text.rfind("\n>") + 1;
@@ -17,6 +15,8 @@ size_t FindLastRecordOffset(std::string_view text) {
   for (int index = 0; index < kFastqLineCount; ++index) line_end = text.rfind('\n', line_end - 1);
   return line_end + 1;
 }
+
+}  // namespace
 
 absl::StatusOr<Pipe> CreateLargePipe() {
   FF_ASSIGN_OR_RETURN(Pipe pipe, CreatePipe());

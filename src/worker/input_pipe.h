@@ -9,9 +9,6 @@ namespace flockfork {
 // Returns a pipe that holds 1 MiB, if the limits of the user permit it.
 absl::StatusOr<Pipe> CreateLargePipe();
 
-// `text` has at least one normalized record.
-size_t FindLastRecordOffset(std::string_view text);
-
 // Passes normalized records to one open file of the program. Never blocks.
 class InputPipe {
  public:

@@ -7,7 +7,6 @@
 
 #include "base/deadlock_detection.h"
 #include "base/standard_descriptors.h"
-#include "base/thread_stack.h"
 #include "genomics/alignments/encoder_process.h"
 #include "guest/cluster_handle.h"
 #include "protocol/map/channel_protocol.h"
@@ -41,8 +40,7 @@ absl::Status StartWorker(std::span<char*> arguments) {
   if (arguments.size() != 4 || !absl::SimpleAtoi(arguments[2], &directory_fd)) {
     return absl::InvalidArgumentError("flockfork-worker is an internal program of `flockfork map`");
   }
-  if (uint32_t version = 0; !absl::SimpleAtoi(arguments[1], &version) || version == 0 ||
-                            version > channel_protocol::kVersion) {
+  if (arguments[1] != absl::StrCat(channel_protocol::kVersion)) {
     return absl::FailedPreconditionError(
         absl::StrFormat("libflockfork_map.so has protocol version %s, but flockfork-worker has %d; "
                         "install the same "
@@ -64,6 +62,5 @@ absl::Status StartWorker(std::span<char*> arguments) {
 
 int main(int argc, char** argv) {
   flockfork::DisableDeadlockDetection();
-  flockfork::SetDefaultThreadStackSize();
   flockfork::map_protocol::PrintErrorAndExit(flockfork::StartWorker({argv, argv + argc}));
 }

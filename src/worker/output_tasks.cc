@@ -8,7 +8,6 @@
 
 #include "job_output/stored_bytes.h"
 #include "storage/destination.h"
-#include "worker/collation_tasks.h"
 #include "worker/sort_tasks.h"
 
 namespace flockfork {
@@ -61,9 +60,8 @@ absl::StatusOr<proto::PartReceipt> WriteWholePart(const proto::WriteRequest& req
 absl::StatusOr<proto::TaskSummary> RunRequest(const proto::TaskInput& input,
                                               const StorageAccess& access,
                                               const JobFileReadOptions& options) {
-  if (input.has_collate()) return CollateRange(input.collate(), *access.job_files, options);
   if (input.has_partition()) return BuildSliceTable(input.partition(), *access.job_files, options);
-  if (input.has_merge()) return MergeRange(input.merge(), input.job(), access, options);
+  if (input.has_merge()) return MergeRange(input.merge(), *access.job_files, options);
   const proto::WriteRequest& request = input.write();
   FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPart(request, *access.job_files, options));
   proto::TaskSummary summary;

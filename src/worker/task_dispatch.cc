@@ -44,20 +44,17 @@ absl::StatusOr<std::string> ExecuteOutputTask(const TaskContext& context,
 
 // Returns the task's output.
 absl::StatusOr<std::string> ExecuteTask(const TaskContext& context, proto::TaskInput& input) {
-  if (input.has_scan() || input.has_write()) context.leave_slot();
-  if (input.has_collate() || input.has_partition() || input.has_merge() || input.has_write()) {
+  if (input.has_partition() || input.has_merge() || input.has_write()) {
     return ExecuteOutputTask(context, input);
   }
-  if (input.has_decode()) return DecodeTaskInput(context, input.decode());
   if (input.has_scan()) return ScanTaskInput(context, input.scan());
   FF_ASSIGN_OR_RETURN(std::vector<std::string> texts, ReadTaskInput(context, input));
   return RunAlignTask(context, input, std::move(texts));
 }
 
-// Only the controller can replace a lost input, and knows whether the job has another disk.
-absl::StatusOr<std::string> ReportToController(absl::StatusOr<std::string> output) {
+// Only the controller knows whether the job has another host.
+absl::StatusOr<std::string> ReportFullDisk(absl::StatusOr<std::string> output) {
   const absl::Status& status = output.status();
-  if (const auto report = status.GetPayload(kLostInputPayloadKey)) return std::string(*report);
   if (!absl::IsUnavailable(status) || !absl::StrContains(status.message(), kSortFileError))
     return output;
   proto::TaskSummary summary;
@@ -87,7 +84,7 @@ absl::Status CompleteTask(TaskContext context, const ff_task& task) {
       new JobFileLease({guest::GetLocalSocketPath(), job.file_token()});
   context.access = {job.credentials(), lease->GetClient()};
   context.worker_id = GetWorkerId();
-  FF_ASSIGN_OR_RETURN(const std::string output, ReportToController(ExecuteTask(context, input)));
+  FF_ASSIGN_OR_RETURN(const std::string output, ReportFullDisk(ExecuteTask(context, input)));
   if (!job.result_key().empty() && !context.IsRedundant() && !HasFailed(input, output)) {
     AppendToResultLog(lease->GetClient(), job.result_key(), output);
   }

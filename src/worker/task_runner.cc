@@ -1,5 +1,6 @@
 #include "worker/task_runner.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/synchronization/mutex.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -24,15 +25,11 @@
 #include "protocol/task_files.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
-#include "worker/cram_tasks.h"
 #include "worker/file_collection.h"
-#include "worker/input_file.h"
 #include "worker/input_pipe.h"
 #include "worker/output_tasks.h"
-#include "worker/process_log.h"
 #include "worker/read_file_check.h"
 #include "worker/summary_builder.h"
-#include "worker/task_filters.h"
 
 namespace flockfork {
 namespace {
@@ -42,8 +39,13 @@ using channel_protocol::Operation;
 
 constexpr std::chrono::milliseconds kInspectionInterval = 50ms;
 constexpr size_t kReadBytes = 128 << 10;  // One block of zstd.
-// The worker holds the input of --output-filter in memory.
-constexpr size_t kMaxUnfilteredBytes = size_t{2} << 30;
+constexpr size_t kLogTailBytes = 4096;    // Holds an aligner's summary.
+constexpr size_t kCrashLogBytes = 900;    // ff_fail_task keeps 1,023 bytes.
+
+std::string AbbreviateLog(std::string log, size_t tail_bytes) {
+  if (log.size() > tail_bytes) log.replace(0, log.size() - tail_bytes, "...");
+  return log;
+}
 
 absl::Status CheckOutputSize(size_t encoded_bytes) {
   if (encoded_bytes <= task_protocol::kMaxPayloadBytes) return absl::OkStatus();
@@ -73,40 +75,34 @@ absl::StatusOr<std::string> LoadParentOutput(const proto::JobSettings& job,
 // One run of the program. The destructor kills its process.
 class TaskExecution {
  public:
-  TaskExecution(const TaskContext& context, const proto::TaskInput& input)
-      : context_(context), filters_(context, input) {}
+  explicit TaskExecution(const TaskContext& context) : context_(context) {}
 
   absl::StatusOr<std::string> RunProgram(std::vector<std::string> texts,
                                          const proto::TaskInput& input) {
     file_mode_ = GetFileMode(input);
     texts_ = std::move(texts);
-    tagged_reads_ = TakeTaggedReads(texts_);
-    if (input.filters().skips_program()) return filters_.RunSample(texts_);
     if (input.has_align()) summary_.emplace(input);
-    proto::TaskInput::ReadNumbering numbering = input.read_numbering();
-    if (input.filters().filters_input()) {
-      FF_RETURN_IF_ERROR(CheckHasNoPlaceholder(tagged_reads_, "--input-filter"));
-      FF_ASSIGN_OR_RETURN(const uint64_t read_count, filters_.FilterInput(texts_));
-      if (input.has_read_numbering()) numbering.set_read_count(read_count);
-    }
-    FF_RETURN_IF_ERROR(StartProcess(file_mode_, numbering));
-    if (input.filters().filters_output()) {
-      FF_ASSIGN_OR_RETURN(unfiltered_text_,
-                          LoadParentOutput(input.job(), *context_.access.job_files));
-    } else if (input.has_encoding()) {
+    FF_RETURN_IF_ERROR(StartProcess(file_mode_, input.read_numbering()));
+    if (input.has_encoding()) {
       FF_RETURN_IF_ERROR(StartEncoderProcess(input));
+    } else {
+      TakeTaggedReads(texts_);  // Of a sample for the split check.
     }
-    FF_RETURN_IF_ERROR(WaitForProcesses());
+    TimePoint inspection_time = Clock::now() + kInspectionInterval;
+    while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
+      FF_RETURN_IF_ERROR(HandleEvents());
+      if (Clock::now() < inspection_time) continue;
+      FF_RETURN_IF_ERROR(InspectRun());
+      inspection_time = Clock::now() + kInspectionInterval;
+    }
     FF_RETURN_IF_ERROR(CheckForbiddenOutputs());
-    if (!crash_reason_.empty()) return log_.MakeCrashError(crash_reason_);
+    if (!crash_reason_.empty()) return MakeCrashError();
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
     FF_RETURN_IF_ERROR(CheckReadFiles(file_log_.Get()));
-    if (unfiltered_text_.has_value()) FF_RETURN_IF_ERROR(FilterOutput(input));
-    filters_.CompleteOutput(output_);
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(output_.files));
-    output_.log_tail = log_.GetTail();
+    output_.log_tail = log_tail_;
     output_.has_second_pass = CountPasses(0) > 1;
     FF_ASSIGN_OR_RETURN(const proto::EncodingSummary encoding, encoder_process_.ReadSummary());
     const std::string_view details = encoder_.FinishOutput(std::move(output_));
@@ -114,10 +110,6 @@ class TaskExecution {
         CheckOutputSize(details.size() + (summary_ ? summary_->GetStoredBytes() : 0)));
     if (!summary_.has_value()) return std::string(details);
     proto::TaskSummary summary = summary_->FinishSummary(encoding);
-    if (encoding.has_cram_input()) {
-      FF_RETURN_IF_ERROR(ConvertOutputToCram(context_, input.job().cram(), encoding.cram_input(),
-                                             *summary.mutable_output()));
-    }
     summary.set_worker_id(context_.worker_id);
     *summary.mutable_details() = EncodeBytes(details, /*should_compress=*/false);
     StoreLargeFields(summary, *context_.access.job_files, std::move(run_file_));
@@ -152,35 +144,11 @@ class TaskExecution {
     return absl::OkStatus();
   }
 
-  absl::Status WaitForProcesses() {
-    TimePoint inspection_time = Clock::now() + kInspectionInterval;
-    while (process_.IsValid() || stdout_.IsValid() || stderr_.IsValid() || channel_.IsValid()) {
-      FF_RETURN_IF_ERROR(HandleEvents());
-      if (Clock::now() < inspection_time) continue;
-      FF_RETURN_IF_ERROR(InspectRun());
-      inspection_time = Clock::now() + kInspectionInterval;
-    }
-    return absl::OkStatus();
-  }
-
-  // The filter's output takes the path that the program's has otherwise.
-  absl::Status FilterOutput(const proto::TaskInput& input) {
-    FF_ASSIGN_OR_RETURN(const std::string text, filters_.FilterOutput(*unfiltered_text_));
-    unfiltered_text_.reset();
-    stdout_.Reset(memfd_create("filtered-output", MFD_CLOEXEC));
-    if (!stdout_.IsValid()) return MakeErrnoError("memfd_create failed");
-    FF_RETURN_IF_ERROR(WriteFullyAt(stdout_.Get(), 0, std::as_bytes(std::span(text))));
-    if (input.has_encoding()) FF_RETURN_IF_ERROR(StartEncoderProcess(input));
-    return WaitForProcesses();
-  }
-
   // From here on, stdout_ is the output of the encoder.
   absl::Status StartEncoderProcess(const proto::TaskInput& input) {
     const JobFileClient& client = *context_.access.job_files;
     EncodingRequest request = input.encoding();
-    if (!input.filters().filters_output()) {
-      FF_ASSIGN_OR_RETURN(*request.mutable_parent_output(), LoadParentOutput(input.job(), client));
-    }
+    FF_ASSIGN_OR_RETURN(*request.mutable_parent_output(), LoadParentOutput(input.job(), client));
     if (request.sort_step() == EncodingRequest::WRITE_RUNS) {
       absl::StatusOr<JobFile> file = client.CreateFile();
       FF_RETURN_IF_ERROR(CheckSortFile(file.status()));
@@ -190,7 +158,7 @@ class TaskExecution {
     FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
     return encoder_process_.StartEncoder(request, std::exchange(stdout_, std::move(pipe.read_end)),
                                          pipe.write_end.Get(), run_file_ ? run_file_->fd.Get() : -1,
-                                         std::exchange(tagged_reads_, {}));
+                                         TakeTaggedReads(texts_));
   }
 
   absl::Status HandleEvents() {
@@ -208,7 +176,7 @@ class TaskExecution {
     }
     if (entries[0].revents != 0) FF_RETURN_IF_ERROR(ServeRequest());
     if (entries[1].revents != 0) FF_RETURN_IF_ERROR(ReadOutput());
-    if (entries[2].revents != 0) log_.CopyText(stderr_);
+    if (entries[2].revents != 0) CopyLogText();
     return entries[3].revents != 0 ? CollectExitStatus() : absl::OkStatus();
   }
 
@@ -222,10 +190,8 @@ class TaskExecution {
       return absl::OkStatus();
     }
     switch (request.operation) {
-      case Operation::kOpenInputPipe:
-      case Operation::kOpenInputFile:
-      case Operation::kGetInputSize:
-        return ServeInputRequest(request.operation, request.value);
+      case Operation::kOpenInput:
+        return OpenInput(request.value);
       case Operation::kAttachStatusFile:
         status_file_ = std::move(attached_fd);
         break;
@@ -247,25 +213,14 @@ class TaskExecution {
     return absl::OkStatus();
   }
 
-  // A reply fails only after the exit of the program.
-  absl::Status ServeInputRequest(Operation operation, size_t input_index) {
+  absl::Status OpenInput(size_t input_index) {
     if (input_index >= texts_.size()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the program opened input %d, but the job has %d", input_index + 1, texts_.size()));
     }
-    const std::string_view text = texts_[input_index];
-    if (operation == Operation::kGetInputSize) {
-      const uint64_t size_bytes = text.size();
-      SendAll(channel_.Get(), &size_bytes, sizeof size_bytes);
-    } else if (operation == Operation::kOpenInputFile) {
-      InputFile& file = files_.try_emplace(input_index, text).first->second;
-      FF_ASSIGN_OR_RETURN(const int fd, file.OpenFile());
-      SendAll(channel_.Get(), "", 1, fd);
-    } else {
-      FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
-      const auto entry = pipes_.emplace(input_index, InputPipe(std::move(pipe), text));
-      SendAll(channel_.Get(), "", 1, entry->second.GetReadFd());
-    }
+    FF_ASSIGN_OR_RETURN(Pipe pipe, CreateLargePipe());
+    const auto entry = pipes_.emplace(input_index, InputPipe(std::move(pipe), texts_[input_index]));
+    SendAll(channel_.Get(), "", 1, entry->second.GetReadFd());  // Fails only after an exit.
     return absl::OkStatus();
   }
 
@@ -278,12 +233,6 @@ class TaskExecution {
       return encoder_process_.IsInputOpen() ? encoder_process_.WaitForExit() : absl::OkStatus();
     }
     const std::string_view bytes(buffer_.data(), byte_count);
-    if (unfiltered_text_.has_value()) {
-      if (unfiltered_text_->append(bytes).size() <= kMaxUnfilteredBytes) return absl::OkStatus();
-      return absl::FailedPreconditionError(
-          absl::StrFormat("the output of one task exceeds the limit of %d MiB for --output-filter",
-                          kMaxUnfilteredBytes >> 20));
-    }
     summary_.has_value() ? summary_->AppendBytes(bytes) : encoder_.AppendText(bytes);
     return CheckOutputSize(GetEncodedBytes());
   }
@@ -300,6 +249,21 @@ class TaskExecution {
                               task_protocol::kMaxPayloadBytes - GetEncodedBytes(), output_);
   }
 
+  void CopyLogText() {
+    const ssize_t byte_count = read(stderr_.Get(), buffer_.data(), buffer_.size());
+    if (byte_count <= 0) return stderr_.Reset();
+    WriteFully(STDERR_FILENO, std::as_bytes(std::span(buffer_).first(byte_count))).IgnoreError();
+    log_tail_.append(buffer_.data(), byte_count);
+    log_tail_ = AbbreviateLog(std::move(log_tail_), kLogTailBytes);
+  }
+
+  absl::Status MakeCrashError() const {
+    std::string log_tail = AbbreviateLog(log_tail_, kCrashLogBytes);
+    absl::StripTrailingAsciiWhitespace(&log_tail);
+    return absl::UnknownError(
+        absl::StrCat(crash_reason_, log_tail.empty() ? "" : "; its log ends with:\n", log_tail));
+  }
+
   absl::Status InspectRun() {
     const ssize_t byte_count = pread(status_file_.Get(), buffer_.data(), buffer_.size(), 0);
     if (byte_count > 0) {
@@ -310,7 +274,6 @@ class TaskExecution {
   }
 
   int64_t CountPasses(size_t input_index) const {
-    if (files_.contains(input_index)) return files_.at(input_index).CountPasses();
     return std::ranges::count_if(pipes_, [input_index](const auto& entry) {
       return entry.first == input_index && entry.second.HasReachedLastRecord();
     });
@@ -328,34 +291,26 @@ class TaskExecution {
   absl::Status CheckInputsWereRead() const {
     for (size_t input_index = 0; input_index < texts_.size(); ++input_index) {
       if (CountPasses(input_index) > 0 || texts_[input_index].empty()) continue;
-      if (files_.contains(input_index) && files_.at(input_index).HasRandomAccess()) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
           "the program exited before it had read all records of input %d, so its output is "
-          "incomplete%s",
-          input_index + 1,
-          files_.contains(input_index)
-              ? "; a program that seeks must leave its offset at 0 or in the last record"
-              : ""));
+          "incomplete",
+          input_index + 1));
     }
     return absl::OkStatus();
   }
 
   const TaskContext& context_;
-  TaskFilters filters_;
-  std::optional<std::string> unfiltered_text_;  // Set until --output-filter has got it.
-  std::string tagged_reads_;
   TaskOutputEncoder encoder_;
   std::optional<SummaryBuilder> summary_;  // Gets the text instead of encoder_, except in a sample.
   std::optional<JobFile> run_file_;
   std::vector<std::string> texts_;
   std::multimap<size_t, InputPipe> pipes_;  // By input index. A program can open an input again.
-  std::map<size_t, InputFile> files_;
   FileMode file_mode_{};
   TaskOutput output_;                                                // Without its text.
   std::vector<std::pair<UniqueFd, std::string>> forbidden_outputs_;  // Each with its error.
   std::vector<char> buffer_ = std::vector<char>(kReadBytes);
   EncoderProcess encoder_process_;
-  ProcessLog log_;
+  std::string log_tail_;
   std::string crash_reason_;
   UniqueFd stdout_;
   UniqueFd stderr_;
@@ -369,7 +324,7 @@ class TaskExecution {
 
 absl::StatusOr<std::string> RunAlignTask(const TaskContext& context, const proto::TaskInput& input,
                                          std::vector<std::string> texts) {
-  return TaskExecution(context, input).RunProgram(std::move(texts), input);
+  return TaskExecution(context).RunProgram(std::move(texts), input);
 }
 
 }  // namespace flockfork

@@ -76,17 +76,6 @@ def test_files_keep_their_bytes_and_outlive_the_host_of_the_parent(detached_view
     assert read_output(job) == "other/c\n"
 
 
-def test_temporary_absence_does_not_stay_in_the_image(detached_view):
-    view = detached_view
-    view.run_script("mv other/c moved")
-    assert read_output(start_job(view, "other/c")) == "No such file or directory\n"
-    view.run_script("mv moved other/c; touch other/new")
-    # The renames have set its change time, so a task that finds it fails.
-    error = "/other/c, or a directory above it, has changed"
-    wait_until(lambda: error in start_job(view, "other/c").communicate()[1])
-    assert read_output(start_job(view, "other/new")) == "No such file or directory\n"
-
-
 def test_image_of_a_container_is_refused(view):
     sandbox = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", "/mnt"]
     result = view.run_flockfork(*SERVE[:4], *sandbox, *SERVE[4:], check=False)

@@ -43,7 +43,7 @@ typedef enum {
   kPopulate,
   kAdviseDontFork,
   kForkChild,
-  /* The others apply only to private anonymous memory; see docs/reference/process-state.md. */
+  /* The others apply only to private anonymous memory; see docs/process-state.md. */
   kMoveWithoutUnmap,
   kGrow,
   kAdviseWipeOnFork,
@@ -127,7 +127,7 @@ static int move_pages(const Step* step) {
 static void run_steps(int step_count, int64_t child_depth);
 
 static int run_child(int64_t child_depth) { /* NOLINT(misc-no-recursion) */
-  /* With MADV_WIPEONFORK, a child's fork(2) can fail the attempt; see docs/internals/paging.md. */
+  /* With MADV_WIPEONFORK, the fork(2) of a child can fail the attempt; see docs/paging.md. */
   if (child_depth > (operation_count > kAdviseWipeOnFork ? 1 : 2)) return 0;
   const int64_t child_seed = draw_below(INT64_MAX);
   const pid_t pid = fork();
@@ -159,7 +159,7 @@ static int64_t apply_step(const Step* step) { /* NOLINT(misc-no-recursion) */
     case kMapAnonymous:
       return mmap(address, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
                   -1, 0) == address;
-    case kProtect: /* ff_fork can refuse unreadable memory; see docs/reference/process-state.md. */
+    case kProtect: /* A clone's ff_fork can refuse unreadable memory; see docs/process-state.md. */
       if (step->other_page % 3 > 0) return mprotect(address, size, PROT_READ | PROT_WRITE);
       return mprotect(address, size, is_odd || remaining_phase_count > 0 ? PROT_READ : PROT_NONE);
     case kPopulate:

@@ -15,7 +15,7 @@ class Sample:
         self.output_path = output_path
         self.input_path = output_path.with_suffix(".fq")
         self.report_path = output_path.with_suffix(".json")
-        self.is_sorted = output_path.suffix in (".bam", ".cram")
+        self.is_sorted = output_path.suffix == ".bam"
         self.positions = random.Random(output_path.name).sample(range(1, 10**7), read_count)
         headers = (
             f"@{position} {(commands or {}).get(index, '')}".strip()

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -30,22 +30,17 @@ class JobSite:
         options |= {"executable": self.flockfork_path, "cwd": self.directory, **identity}
         return self.pool.run_command(*arguments, **options)
 
-    def create_sample(
-        self, suffix: str = ".sam", command: str = "", indexes: Sequence[int] = (99,)
-    ) -> Sample:
-        """The aligner runs `command` at the reads with `indexes`, which end with the last read."""
+    def create_sample(self, suffix: str = ".sam", command: str = "") -> Sample:
+        """The aligner runs `command` at the last read."""
         directory = Path(tempfile.mkdtemp(dir=self.directory))
         directory.chmod(0o777)
-        output_path = directory / f"{directory.name}{suffix}"
-        return Sample(output_path, indexes[-1] + 1, dict.fromkeys(indexes, command))
+        return Sample(directory / f"{directory.name}{suffix}", commands={99: command})
 
-    def create_gated_sample(
-        self, suffix: str = ".sam", gated_indexes: Sequence[int] = (99,)
-    ) -> tuple[Sample, Path]:
+    def create_gated_sample(self, suffix: str = ".sam") -> tuple[Sample, Path]:
         """The job of the sample cannot finish until the returned path is unlinked."""
         gate_path = self._gate_directory / uuid.uuid4().hex
         gate_path.touch()
-        return self.create_sample(suffix, f"wait {gate_path}", gated_indexes), gate_path
+        return self.create_sample(suffix, f"wait {gate_path}"), gate_path
 
     def format_map_arguments(
         self, sample: Sample, *options: Argument, clone_count: int = 1
@@ -53,11 +48,8 @@ class JobSite:
         parent = [] if "--" in options else ["--parent=aligner"]
         return ["map", f"--clones={clone_count}", *sample.format_options(), *parent, *options]
 
-    def run_map(
-        self, sample: Sample, *options: Argument, clone_count: int = 1, **keywords: Any
-    ) -> Any:
-        arguments = self.format_map_arguments(sample, *options, clone_count=clone_count)
-        return self.run_command(*arguments, **keywords)
+    def run_map(self, sample: Sample, *options: Argument, **keywords: Any) -> Any:
+        return self.run_command(*self.format_map_arguments(sample, *options), **keywords)
 
     def start_map(self, host: str, sample: Sample, *options: str) -> subprocess.Popen[str]:
         """Faults of `host` reach the process."""

@@ -1,20 +1,14 @@
-/* Usage: mock_aligner FASTQ_PATH [INDEX_BYTES]
+/* Usage: mock_aligner FASTQ_PATH
  * Writes one SAM record for each read, whose name is its position. A comment after the name is a
- * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, or "fail".
- * An index has random bytes, and each run reads all its pages first. */
+ * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, or "fail". */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
 int main(int argument_count, char** arguments) {
-  static volatile char index_bytes[16 << 20];
-  const size_t byte_count = argument_count == 3 ? strtoul(arguments[2], NULL, 10) : 0;
-  if (argument_count < 2 || byte_count > sizeof index_bytes) return EXIT_FAILURE;
-  for (size_t offset = 0; offset < byte_count; ++offset) index_bytes[offset] = (char)random();
-  FILE* input = fopen(arguments[1], "re");
+  FILE* input = argument_count == 2 ? fopen(arguments[1], "re") : NULL;
   if (input == NULL) return EXIT_FAILURE;
-  for (size_t offset = 0; offset < byte_count; offset += 4096) (void)index_bytes[offset];
   puts("@SQ\tSN:chr1\tLN:100000000");
   char line[512];
   for (size_t line_index = 0; fgets(line, sizeof line, input) != NULL; ++line_index) {

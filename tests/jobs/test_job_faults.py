@@ -1,7 +1,6 @@
 """Jobs whose controller, submitter or etcd is lost."""
 
 import subprocess
-import sys
 
 import pytest
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
@@ -85,10 +84,6 @@ def test_queued_and_new_jobs_wait_through_a_lost_quorum(site):
     processes.append(site.start_map("host3", samples[4], "--detach", *options))
     for process in processes[1:]:
         assert "waiting, because" in process.stderr.readline()
-    for function in ("map", "imap"):
-        code = f"import flockfork; assert list(flockfork.{function}(abs, [-1], 1)) == [1]"
-        processes.append(site.pool.start_command("run", "--", sys.executable, "-c", code))
-        assert "etcd is unavailable" in processes[-1].stderr.readline()
     with pytest.raises(subprocess.TimeoutExpired):
         processes[0].wait(OUTAGE_SECONDS)
     gate_path.unlink()

@@ -66,33 +66,6 @@ def test_failed_job_has_a_record_and_a_report(site, options, cause):
     assert not sample.output_path.exists() and not list_temporary_files(sample)
 
 
-def test_report_of_a_detached_job_has_the_peak_memory_of_its_controller_only(site):
-    code = "import os, sys; index = os.urandom(256 << 20); print(open(sys.argv[1]).read(), end='')"
-    for _ in range(2):  # The second controller's daemon has mapped the first job's image.
-        sample = site.create_sample(".txt")
-        command = (sys.executable, "-c", f"{code}; index[::4096]", "{}")
-        site.run_command("wait", site.submit_job(sample, "--clone-hosts=host1", "--", *command))
-    assert site.pool.read_peak_memory_mib("host1") > 256
-    assert 0 < json.loads(sample.report_path.read_text())["peak_resident_kib"] < 256 << 10
-
-
-def test_finished_job_leaves_no_lease_of_an_image_pin(site):
-    def list_pin_leases() -> set[str]:
-        def describe_leases(*arguments: str) -> str:
-            return site.pool.run_etcdctl("store0", "lease", *arguments)
-
-        lease_ids = describe_leases("list").splitlines()[1:]
-        return {item for item in lease_ids if "TTL(180s)" in describe_leases("timetolive", item)}
-
-    earlier_lease_ids = list_pin_leases()
-    sample, gate_path = site.create_gated_sample()
-    job_id = site.submit_job(sample)
-    wait_until(lambda: list_pin_leases() - earlier_lease_ids)
-    gate_path.unlink()
-    site.assert_job_succeeds(job_id, sample)
-    wait_until(lambda: list_pin_leases() <= earlier_lease_ids)
-
-
 def test_report_of_a_failed_job_overwrites_no_input(site):
     sample = site.create_sample()
     sample.report_path = sample.input_path
@@ -125,18 +98,6 @@ def test_kill_deletes_the_partial_output_without_the_input_directory(site):
     site.run_command("kill", job_id)
     assert not list_temporary_files(sample)
     assert json.loads(sample.report_path.read_text())["job_id"] == job_id
-
-
-def test_kill_fails_if_the_partial_output_cannot_be_deleted(site):
-    sample, _ = site.create_gated_sample()
-    job_id = site.submit_job(sample, "--", site.aligner_path, "{}", uid=OWNER_UID)
-    site.wait_until_running(sample)
-    wait_until(lambda: list_temporary_files(sample))
-    sample.output_path.parent.chmod(0o700)
-    result = site.run_command("kill", job_id, check=False)
-    assert result.returncode == 1 and "its partial output can remain" in result.stderr
-    assert [row["state"] for row in site.list_jobs(sample)] == ["killed"]
-    assert list_temporary_files(sample) and not sample.output_path.exists()
 
 
 def test_record_has_no_secret_of_a_url_in_the_command(site):
@@ -241,10 +202,7 @@ def test_detach_is_refused_for_files_of_the_submitting_host(view):
 def test_detached_job_writes_merged_files(site, index_directory, tmp_path):
     command = [*get_aligner_command("kraken2", index_directory), "--report", "taxa.txt"]
     job = MapJob(tmp_path, command, generate_reads()[:1], clone_count=2)
-    (tmp_path / "taxa.txt").write_text("earlier")
     site.run_command("wait", job.run_map(site.pool, "--detach").stdout.strip())
-    assert (tmp_path / "taxa.txt.stale").read_text() == "earlier"
-    assert not list(tmp_path.glob(".flockfork-*"))
     assert job.read_output_lines() == job.run_standalone()
     assert (tmp_path / "taxa.txt").read_text() == (tmp_path / "standalone/taxa.txt").read_text()
 

@@ -1,4 +1,4 @@
-"""One expected failure for each open bug of docs/known-issues.md.
+"""One expected failure for each open bug of the README's known issues.
 
 Each script exits with status 1 if its bug shows, and with 0 if it does not, which a race permits.
 Any other status fails the test. CONTROL=1 omits a script's trigger.
@@ -29,7 +29,7 @@ def installation_prefix():
         yield prefix
 
 
-@pytest.mark.xfail(raises=KnownBugError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(raises=KnownBugError, reason="see the known issues in README.md")
 @pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_known_bug(installation_prefix, script_path):
     environment = {
@@ -46,6 +46,6 @@ def test_known_bug(installation_prefix, script_path):
     assert exit_status == 0
 
 
-def test_documentation_names_every_known_bug():
-    document = (Path(__file__).parents[2] / "docs/known-issues.md").read_text()
-    assert [path.stem for path in SCRIPT_PATHS if f"`{path.stem}`" not in document] == []
+def test_readme_names_every_known_bug():
+    readme = (Path(__file__).parents[2] / "README.md").read_text()
+    assert [path.stem for path in SCRIPT_PATHS if f"`{path.stem}`" not in readme] == []

@@ -23,14 +23,12 @@ PYTHON_GUEST = "import flockfork; print(list(flockfork.map(abs, [-1, -2], clone_
 MANUAL_PAGE_TEXTS = {
     "flockfork": "FORK_ID",
     "flockfork-map": "--clones",
-    "flockfork-map-filters": "--input-filter",
     "flockfork-map-output": "--sort",
     "flockfork-map-programs": "minimap2",
     "flockfork-serve": "--parent",
     "flockfork-store": "etcd_endpoints",
     "libflockfork": "ff_fork",
     "flockforkd": "data_directory",
-    "flockforkd.toml": "memory_limit_mib",
 }
 
 

@@ -50,6 +50,7 @@ def test_records_equal_those_of_samtools_fastq(shared_pool, tmp_path, records):
 @pytest.mark.parametrize(
     "records, input_names, expected_error",
     [
+        (zip("abab", [77, 77, 141, 141]), ["reads1"], "read a has no adjacent mate"),
         (zip("aab", [77, 141, 4]), ["reads1", "reads1"], "read b has no adjacent mate"),
         (zip("aa", [77, 141]), ["reads1", "reads2"], "the file has both mates"),
     ],
@@ -60,15 +61,6 @@ def test_wrong_pairing_is_refused(shared_pool, tmp_path, records, input_names, e
     job.input_names = input_names
     assert expected_error in job.run_map(shared_pool, check=False).stderr
     job.assert_no_output_remains()
-
-
-def test_separated_mates_are_brought_together(shared_pool, tmp_path):
-    job = MapJob(tmp_path, ["grep", "^@", "{}"], MATES[:1])
-    write_bam(job, zip("acbab", [77, 77, 77, 141, 141]))
-    job.run_map(shared_pool)
-    lines = job.read_output_lines()
-    assert sorted([lines[:2], lines[2:4]]) == [["@a/1", "@a/2"], ["@b/1", "@b/2"]]
-    assert lines[4:] == ["@c/1"]
 
 
 def test_paired_file_without_a_suffix(shared_pool, tmp_path):
@@ -263,13 +255,6 @@ def test_job_that_would_lose_tags_is_refused(shared_pool, tmp_path, index_direct
     write_tagged_bam(job, "reads.bam", [("r", 4, "ACGT", [])])  # Only the header has a read group.
     assert "STAR writes alignments to" in job.run_map(shared_pool, check=False).stderr
     job.assert_no_output_remains()
-
-
-def test_star_options_for_bam_are_refused(shared_pool, tmp_path, index_directory):
-    options = "--readFilesType SAM PE --readFilesCommand samtools view".split()
-    command = get_aligner_command("STAR", index_directory) + options
-    job = create_tagged_job(tmp_path, command, input_count=1)
-    assert "so STAR gets FASTQ" in job.run_map(shared_pool, check=False).stderr
 
 
 def test_lanes_need_distinct_ids_for_different_read_groups(shared_pool, tmp_path, index_directory):

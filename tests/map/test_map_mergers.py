@@ -8,7 +8,6 @@ import shlex
 import subprocess
 
 import pytest
-import test_map_duplicates
 from local_pool import wait_until
 from map_jobs import CLONE_COUNT, MapJob
 from pipeline_data import build_pipeline_indexes, simulate_reads
@@ -191,16 +190,10 @@ def test_files_of_repeated_tasks_count_once(create_pool, create_job):
     assert_files_equal(job, "report.txt", "reads.txt")
 
 
-def test_sarek_recipe_equals_a_plain_run_and_picard(run_job, create_job, index_directory):
+def test_sarek_recipe_equals_a_plain_run(run_job, create_job):
     job = create_job(r"bwa mem -K 100000000 -Y -B 3 -R @RG\tID:a\tSM:a -t 2 REF/genome.fa {1} {2}")
-    mates = tuple(reads + [f"@copy-{read[1:]}" for read in reads[::10]] for reads in job.mates)
-    job = dataclasses.replace(job, mates=mates)
-    reference_option = f"--reference={index_directory}/genome.fa"
-    run_job(job, "--sort", *test_map_duplicates.OPTIONS, reference_option, output="sample.cram")
-    job.output_path = job.directory / "sample.cram"
-    records = test_map_duplicates.assert_equals_picard(job)
-    assert sum(int(flags) & test_map_duplicates.DUPLICATE != 0 for _, flags, *_ in records) > 100
-    assert (job.directory / "sample.cram.crai").exists()
+    run_job(job, "--sort", output="sample.bam")
+    assert_sorted_bam_equals_a_plain_run(job, "sample.bam")
 
 
 @pytest.mark.parametrize("program", ["bowtie2", "hisat2 --no-temp-splicesite --summary-file s.txt"])

@@ -125,16 +125,15 @@ def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, rea
     assert state_path.read_bytes()[1:] == b"r"
 
 
-@pytest.mark.parametrize("fault", ["source_loss", "source_loss_without_init", "daemon_and_init"])
-def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool, fault):
-    kills_daemon_and_init = fault == "daemon_and_init"
+@pytest.mark.parametrize("kills_daemon_and_init", [False, True])
+def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(
+    create_pool, kills_daemon_and_init
+):
     settings = {"source_timeout_seconds": 60 if kills_daemon_and_init else 2, "max_clone_count": 16}
     pool = create_pool(2, settings=SETTINGS | settings)
     state_paths = [pool.directory / f"state{index:02}" for index in range(16)]
     for state_path in state_paths:
         start_file_reader(pool, state_path, "child")
-    if fault == "source_loss_without_init":  # As if another kill of the clone had ended init.
-        stop_init_processes(pool.get_daemon_pid("host1"))
     pool.inject_fault("host0", "isolate")
     for state_path in state_paths:
         with state_path.open("r+b") as state_file:
@@ -150,26 +149,6 @@ def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool, f
             os.kill(init_pid, signal.SIGKILL)
     wait_until(lambda: not any(get_wait_channels(path, "file_reader") for path in state_paths))
     assert b"".join(path.read_bytes()[1:] for path in state_paths) == b"r" * len(state_paths)
-
-
-def test_clone_that_outlives_its_daemon_cannot_commit(create_pool):
-    """So a read that fails with the daemon's death cannot change a result."""
-    pool = create_pool(2)
-    state_path = pool.directory / "state"
-    state_path.write_bytes(bytes(2))
-    parent = pool.start_guest("late_committer", state_path)
-    wait_until(lambda: state_path.read_bytes()[1:] == b"r")
-    init_pids = stop_init_processes(pool.get_daemon_pid("host1"))
-    pool.inject_fault("host1", "kill-daemon")
-    with state_path.open("r+b") as state_file:
-        state_file.write(b"\1")
-    wait_until(lambda: state_path.read_bytes()[1:] != b"r")
-    assert state_path.read_bytes()[1:] == b"e"
-    for init_pid in init_pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(init_pid, signal.SIGCONT)
-    pool.inject_fault("host1", "restart")
-    assert parent.communicate(timeout=60)[0] == "later attempt\n"
 
 
 def test_blocked_reader_continues_when_the_source_returns(create_pool):

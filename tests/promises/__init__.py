@@ -1,1 +1,1 @@
-"""A black-box check of Flockfork's promises. tests/promises/README.md describes it."""
+"""A black-box check of Flockfork's promises. docs/guarantees.md describes it."""

@@ -9,13 +9,9 @@ from pathlib import Path
 from local_pool import wait_until
 
 from promises.client import LIVENESS_SECONDS, Client
-from promises.fault_log import has_kind
 from promises.history import History, read_events
 from promises.map_scenarios import draw_resident_scenario
 from promises.resources import CLEANUP_SECONDS
-from promises.rules.excuses import DAEMON_EXIT_KINDS
-
-PIN_LEASE_SECONDS = 180  # See docs/internals/stored-formats.md.
 
 
 def run_detached_parent_job(
@@ -29,8 +25,7 @@ def run_detached_parent_job(
 
 def audit_detached_parents(client: Client, data_directories: Collection[Path]) -> None:
     """Records each parent's replicas and the output of one more job, and then removes it."""
-    history = History(read_events(client.history_directory))
-    calls = history.find_events("detach")
+    calls = History(read_events(client.history_directory)).find_events("detach")
     if not calls:
         return
 
@@ -50,10 +45,7 @@ def audit_detached_parents(client: Client, data_directories: Collection[Path]) -
         run_detached_parent_job(client, f"{name}-audit", name, uid, "host0", max_clone_count=2)
         client.run_command("remove-parent", name, "--uid", uid)
     if all(call["status"] == 0 for call in calls):  # The pin of a lost daemon lasts for minutes.
-        # So does the pin of an attached job whose daemon has ended.
-        has_lost_pins = has_kind(history.find_events("fault"), *DAEMON_EXIT_KINDS)
-        timeout_seconds = CLEANUP_SECONDS + PIN_LEASE_SECONDS * has_lost_pins
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: not list_copies(), timeout_seconds)
+            wait_until(lambda: not list_copies(), CLEANUP_SECONDS)
         if paths := list_copies():
             client.record_event("leak", paths=paths)

@@ -202,7 +202,7 @@ class Job:
             inspection
             for inspection in history.find_events("inspect", status=0)
             for report in [inspection["report"]]
-            if name in (re.sub(r"\.(bam|cram)$", "", report["label"]), *report["command"].split())
+            if name in (report["label"].removesuffix(".bam"), *report["command"].split())
             or report["fork_id"] in fork_ids
             or report["fork_id"] in self.error
         ]

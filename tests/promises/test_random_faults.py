@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from promises.diagnosis import format_diagnosis
 from promises.history import DEFAULT_SLACK_SECONDS, History, read_events
 from promises.local_check import LocalOptions, start_local_check
 from promises.rules import find_violations
@@ -25,7 +24,7 @@ def run_checked_episode(transport, profile, max_image_mib, tmp_path, **overrides
         finally:
             shutil.copytree(directory, tmp_path, dirs_exist_ok=True)
     violations = list(find_violations(history))
-    assert not violations, format_diagnosis(violations, history, tmp_path)
+    assert not violations, "\n".join([f"history and logs: {tmp_path}", *map(str, violations)])
     return count_coverage(history)
 
 

@@ -43,7 +43,7 @@ def test_mapping_calls_act_as_in_the_parent(create_pool, tmp_path, memory_kind, 
         assert result.returncode == 0, f"seed {seed}: {result.stderr}"
         result = run_program(seed, 1, "idle-thread")
         if "the kernel did not report in which order" in result.stderr:
-            # docs/internals/paging.md: beside an idle thread, only MREMAP_DONTUNMAP permits this.
+            # docs/paging.md permits this beside an idle thread only after MREMAP_DONTUNMAP.
             result = run_program(seed, 1, "idle-thread", "no-dontunmap")
         assert result.returncode == 0, f"seed {seed}: {result.stderr}"
     assert len(raced_seeds) <= 1 + SEED_COUNT // 100

@@ -1,4 +1,4 @@
-"""The limits in docs/reference/guarantees.md at which a clone behaves as a fork(2) child."""
+"""The limits in docs/guarantees.md at which a clone gives the result of a fork(2) child."""
 
 import subprocess
 import sys

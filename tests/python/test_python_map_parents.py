@@ -382,8 +382,8 @@ def test_wait_for_an_absent_thread_fails(run_script):
                 map_items(wait, [True])
         lock_mutex, mutex = ctypes.CDLL(None).pthread_mutex_lock, ctypes.create_string_buffer(40)
         lock_mutex(mutex)
-        with raises(flockfork.CloneFailedError, match="item 0 failed.*deadlock.*flockfork.fork"):
-            map_items(lock_mutex, [mutex])
+        with raises(flockfork.CloneFailedError):
+            map_items(lock_mutex, [mutex], max_attempts=1)
         def wait_for_own_thread(seconds):
             threading.Timer(seconds, requests.put, [7]).start()
             return requests.get()

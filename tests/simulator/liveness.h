@@ -1,5 +1,5 @@
 // Random scenarios in which links change at random times, and the bounds that each must meet.
-// docs/internals/protocol.md states the bounds.
+// docs/protocol.md states the bounds.
 #pragma once
 
 #include <cstdint>

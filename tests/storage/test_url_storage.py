@@ -1,7 +1,6 @@
 """Jobs whose input and output are in S3 or behind HTTP."""
 
 import contextlib
-import hashlib
 import json
 import random
 import signal
@@ -25,7 +24,6 @@ from promises.map_scenarios import draw_sort_scenario
 
 MULTIPART_RECORD_COUNT = 24_000
 NO_KEYS = {"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""}
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
 
 
 @pytest.fixture(scope="module")
@@ -226,21 +224,6 @@ def test_commit_waits_for_a_part_that_is_being_replaced(create_job):
     error = create_s3_error(400, "InvalidPart")
     storage_faults.intercept_requests(job, "commit", 1, lambda _: error)
     job.assert_success(job.start_map())
-
-
-@pytest.mark.parametrize("data_path", ["auto", pytest.param("submitter", marks=KNOWN_ISSUE)])
-def test_acknowledged_parts_that_s3_has_lost_are_written_again(create_job, data_path):
-    job = create_job(scenario=create_copy_scenario(MULTIPART_RECORD_COUNT))
-    has_listed = storage_faults.intercept_requests(job, "list", 1, job.proxy.forward_request)
-
-    def drop_part(request):
-        if has_listed.is_set():
-            return job.proxy.forward_request(request)
-        return Response(200, headers={"etag": f'"{hashlib.md5(request.body).hexdigest()}"'})
-
-    is_injected = storage_faults.intercept_requests(job, "write", float("inf"), drop_part)
-    job.assert_success(job.start_map(f"--data-path={data_path}"))
-    assert is_injected.is_set()
 
 
 def test_stall_of_30_seconds_only_delays(create_job):

@@ -23,8 +23,8 @@ inline constexpr uint32_t kControlProtocolVersion = 6;
 class ControlClient {
  public:
   using Stub = proto::Control::Stub;
-  template <typename Request, typename Reply, typename ServiceStub = Stub>
-  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (ServiceStub::*)(
+  template <typename Request, typename Reply>
+  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (Stub::*)(
       grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
   template <typename Reply>
   using Callback = std::function<void(const absl::Status&, const std::type_identity_t<Reply>&)>;
@@ -42,15 +42,15 @@ class ControlClient {
   using CallId = uint64_t;
 
   // Sets the header of `request` and starts the call. `request` can be reused at once.
-  template <typename Request, typename Reply, typename ServiceStub>
-  CallId StartCall(const proto::HostReference& host, Method<Request, Reply, ServiceStub> method,
+  template <typename Request, typename Reply>
+  CallId StartCall(const proto::HostReference& host, Method<Request, Reply> method,
                    Request& request, TimePoint deadline,
                    std::type_identity_t<Callback<Reply>> on_finish) {
     *request.mutable_header() = MakeHeader(host);
     auto call = std::make_unique<TypedCall<Reply>>();
     call->on_finish = std::move(on_finish);
     SetDeadline(call->context, deadline);
-    ServiceStub stub(channels_.GetChannel(host));
+    Stub stub(channels_.GetChannel(host));
     call->reader = (stub.*method)(&call->context, request, &queue_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call.get()));
     return AddCall(std::move(call));

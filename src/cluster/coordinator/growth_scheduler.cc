@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/coordinator/restart_scheduler.h"
 #include "cluster/member/member_rules.h"
 
 namespace flockfork {
@@ -13,16 +14,6 @@ constexpr Duration kDemandTimeout = 2s;
 constexpr Duration kWriteTimeout = 3s;
 constexpr Duration kContentionCheckInterval = 1s;
 constexpr Duration kHostCountInterval = 1s;
-
-int64_t CountSuspendedClones(const ForkState& state) {
-  return std::ranges::count_if(
-      state.members, [&](const auto& member) { return IsSuspended(state.record, member); });
-}
-
-int64_t CountActiveClones(const ForkState& state) {
-  return static_cast<int64_t>(state.CountClones(proto::MemberRecord::RUNNING)) -
-         CountSuspendedClones(state);
-}
 
 }  // namespace
 
@@ -36,10 +27,6 @@ void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
     next_read_time_ = now + kCoordinatorPollInterval;
   }
   if (now >= next_read_time_) ReadDemand(state, now);
-  if (round_ && round_->resumes_clones && !restarts_.IsRoundActive()) {
-    round_.reset();
-    RequestHosts(CountMissingClones(state));
-  }
   if (round_) return;
   UpdateUsableHostCount(state, now);
   // Each request costs writes to the store, so it does not follow small changes.
@@ -58,7 +45,8 @@ void GrowthScheduler::RequestHosts(uint32_t host_count) {
 void GrowthScheduler::UpdateUsableHostCount(const ForkState& state, TimePoint now) {
   const uint32_t target_count =
       std::min(demand_.useful_clone_count(), state.record.max_clone_count());
-  if (now < next_host_count_time_ || CountActiveClones(state) >= target_count) {
+  if (now < next_host_count_time_ ||
+      state.CountClones(proto::MemberRecord::RUNNING) >= target_count) {
     return;
   }
   next_host_count_time_ = now + kHostCountInterval;
@@ -88,10 +76,8 @@ uint32_t GrowthScheduler::CountMissingClones(const ForkState& state) const {
       std::min<int64_t>(max_count + demand_.dismissed_clone_count(), kMaxElasticCloneId);
   const int64_t useful_count =
       std::min<int64_t>({demand_.useful_clone_count(), max_count, usable_host_count_});
-  const int64_t active_count = CountActiveClones(state);
-  const int64_t free_id_count = max_id - record.clone_hosts_size() + CountSuspendedClones(state);
-  return std::max<int64_t>(std::min(useful_count - active_count, free_id_count),
-                           active_count == 0 ? 1 : 0);
+  return std::max<int64_t>(
+      std::min(useful_count - running_count, max_id - record.clone_hosts_size()), 0);
 }
 
 void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
@@ -112,21 +98,16 @@ void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
 void GrowthScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   std::optional<proto::HostGrant> grant = io_.GetGrant();
   if (round_ || !grant) return;
-  uint32_t clone_count = std::min<uint32_t>(CountMissingClones(state), grant->hosts_size());
-  const int64_t suspended_count = CountSuspendedClones(state);
-  if (suspended_count > 0) clone_count = std::min<int64_t>(clone_count, suspended_count);
+  const uint32_t clone_count = std::min<uint32_t>(CountMissingClones(state), grant->hosts_size());
   if (clone_count == 0) return RequestHosts(0);
   CoordinatorIo::RestartRequest request = MakeRestartRequest(options_, state, clone_count, now);
   // A restore can need longer than the first timeout.
   request.deadline +=
       (request.deadline - now) * std::min(timed_out_round_count_, kMaxTimeoutExtensionCount);
   request.grant = std::move(grant);
-  round_ = {.previous_clone_count = state.record.clone_hosts_size(),
-            .intended_count = clone_count,
-            .resumes_clones = suspended_count > 0};
-  const auto on_restore = std::bind_front(&GrowthScheduler::HandleRestoreOutcome, this);
-  if (round_->resumes_clones) return restarts_.ResumeClones(state, std::move(request), on_restore);
-  io_.StartRestart(std::move(request), on_restore);
+  round_ = {.previous_clone_count = state.record.clone_hosts_size(), .intended_count = clone_count};
+  io_.StartRestart(std::move(request),
+                   std::bind_front(&GrowthScheduler::HandleRestoreOutcome, this));
 }
 
 void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts,
@@ -146,7 +127,7 @@ void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::H
 
 void GrowthScheduler::AppendClones(const ForkState& state, proto::ForkRecord& record,
                                    TimePoint now) {
-  if (!round_ || round_->hosts.empty() || round_->resumes_clones) return;
+  if (!round_ || round_->hosts.empty()) return;
   const auto& listed_hosts = state.record.clone_hosts();
   CoordinatorIo::HostList unused_hosts;
   if (listed_hosts.size() > round_->previous_clone_count || record.is_killed() ||

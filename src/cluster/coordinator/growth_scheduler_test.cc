@@ -44,12 +44,6 @@ class GrowthTest : public testing::Test {
     EndAttempt(io_.state.record, {}, 1, io_.ChangeMember(clone_id));
   }
 
-  void SuspendClone(uint32_t clone_id) {
-    io_.state.record.set_is_preemptible(true);
-    EndAttempt(io_.state.record, {.failure_reason = "preempted", .is_suspension = true}, 1,
-               io_.ChangeMember(clone_id));
-  }
-
   FakeCoordinatorIo io_;
   CoordinatorOptions options_{.this_host = MakeTestHost(0),
                               .placement = {.excluded_hosts = {"host0"}},
@@ -217,44 +211,6 @@ TEST_F(GrowthTest, CloneFailsIfFreeHostsCannotRestoreIt) {
   AdvanceTime(62s);
   EXPECT_EQ(io_.state.members[1].failure_reason(),
             "no host could restart the clone: restore failed");
-}
-
-TEST_F(GrowthTest, SuspendedCloneResumesOnlyWithAGrant) {
-  SuspendClone(1);
-  io_.operation_errors["restart"] = absl::ResourceExhaustedError("the host is full");
-  GrantHosts(1);
-  io_.operation_errors.clear();
-  AdvanceTime(300s);
-  EXPECT_TRUE(IsSuspended(io_.state.record, io_.state.members[1]));
-  GrantHosts(1);
-  EXPECT_TRUE(io_.state.members[1].has_host());
-  EXPECT_EQ(io_.state.record.clone_hosts_size(), 2);
-}
-
-TEST_F(GrowthTest, SuspendedCloneRestartsOnceItsForkIsNotPreemptible) {
-  SuspendClone(1);
-  io_.ChangeRecord().set_is_preemptible(false);
-  AdvanceTime(1s);
-  EXPECT_TRUE(io_.state.members[1].has_host());
-}
-
-TEST_F(GrowthTest, SuspendedCloneRestartsElsewhereAfterAFailedRestore) {
-  SuspendClone(1);
-  io_.operation_errors["restart"] = absl::FailedPreconditionError("restore failed");
-  GrantHosts(1);
-  io_.operation_errors.clear();
-  AdvanceTime(1s);
-  EXPECT_TRUE(io_.state.members[1].has_host());
-}
-
-TEST_F(GrowthTest, SuspendedClonesFailIfNoGrantedHostCanRestoreThem) {
-  SuspendClone(1);
-  SuspendClone(2);
-  io_.blocked_operations = {"restart"};
-  for (int index = 0; index < 40; ++index) GrantHosts(1);
-  EXPECT_EQ(io_.state.CountClones(proto::MemberRecord::FAILED), 2);
-  EXPECT_EQ(io_.state.members[2].failure_reason(), "no host could restart the clone: timeout");
-  EXPECT_EQ(io_.state.record.phase(), proto::ForkRecord::FINISHED);
 }
 
 TEST_F(GrowthTest, FixedSizeForkNeverAsks) {

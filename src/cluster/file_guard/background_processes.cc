@@ -4,10 +4,10 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <vector>
 
 #include "base/pidfd.h"
-#include "system/process_list.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -15,10 +15,14 @@ namespace {
 
 // Returns the processes of a PID namespace and its descendants, in ascending order of their IDs.
 std::vector<pid_t> ListNamespaceProcesses(ino_t pid_namespace_inode) {
-  return FindProcesses([pid_namespace_inode](pid_t pid) {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const auto pid = static_cast<pid_t>(ParseNumber(entry.path().filename().native()));
     const absl::StatusOr<std::vector<ino_t>> inodes = ListPidNamespaces(pid);
-    return inodes.ok() && std::ranges::count(*inodes, pid_namespace_inode) > 0;
-  });
+    if (inodes.ok() && std::ranges::count(*inodes, pid_namespace_inode) > 0) pids.push_back(pid);
+  }
+  return pids;
 }
 
 }  // namespace

@@ -109,67 +109,37 @@ void CloneAttempt::ReleaseProcess() {
 absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::StartTaskProcess(int stdout_fd,
                                                                             int channel_fd,
                                                                             uint32_t file_flags) {
-  FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> task_process,
-                      RestoreTaskProcess(image_,
-                                         {.stdout_fd = stdout_fd,
-                                          .stderr_fd = log_->GetFd(),
-                                          .socket_path = context_.config.GetGuestSocketPath()},
-                                         file_flags));
-  const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
-  FF_RETURN_IF_ERROR(
-      task_process->GetProcess().ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
-  return task_process;
-}
-
-absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::StartCommandProcess(
-    const std::shared_ptr<const ForkImage>& image, const ProcessCommand& command, int stdin_fd,
-    int stdout_fd, int stderr_fd) {
-  FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> task_process,
-                      RestoreTaskProcess(image,
-                                         {.stdin_fd = stdin_fd,
-                                          .stdout_fd = stdout_fd,
-                                          .stderr_fd = stderr_fd,
-                                          .socket_path = context_.config.GetGuestSocketPath(),
-                                          .command = &command},
-                                         task_files::kReportChanges | task_files::kPrivateWrites));
-  FF_RETURN_IF_ERROR(task_process->GetProcess().ReleaseThreads({}));
-  return task_process;
-}
-
-absl::StatusOr<ForkImage> CloneAttempt::GetCommandImage(
-    const std::string& key, absl::FunctionRef<absl::StatusOr<ForkImage>()> open_image) {
-  const absl::MutexLock lock(&command_image_mutex_);
-  if (!command_image_.has_value() || command_image_key_ != key) {
-    FF_ASSIGN_OR_RETURN(command_image_, open_image());
-    command_image_key_ = key;
-  }
-  return *command_image_;
-}
-
-absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(
-    const std::shared_ptr<const ForkImage>& image, const RestoredProcess::Options& options,
-    uint32_t file_flags) {
-  auto task_process = TryRestoreTaskProcess(image, options, file_flags);
+  auto task_process = RestoreTaskProcess(stdout_fd, file_flags);
   // A pause of the host aborts a restore, which has had no effect yet.
   for (int try_count = 1; try_count < kMaxRestoreTries && absl::IsAborted(task_process.status());
        ++try_count) {
-    task_process = TryRestoreTaskProcess(image, options, file_flags);
+    task_process = RestoreTaskProcess(stdout_fd, file_flags);
   }
+  FF_RETURN_IF_ERROR(task_process.status());
+  const ForkGrantReply reply = MakeForkGrantReply(GetMember()->GetIdentity(), context_.config);
+  FF_RETURN_IF_ERROR((*task_process)
+                         ->GetProcess()
+                         .ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
   return task_process;
 }
 
-absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::TryRestoreTaskProcess(
-    std::shared_ptr<const ForkImage> image, RestoredProcess::Options options, uint32_t file_flags) {
+absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(int stdout_fd,
+                                                                              uint32_t file_flags) {
   FF_ASSIGN_OR_RETURN(std::shared_ptr<TaskProcess> task_process, task_processes_.CreateProcess());
-  options.on_paging_failure = [this, &process = *task_process](const absl::Status& status) {
+  const auto on_paging_failure = [this, &process = *task_process](const absl::Status& status) {
     if (absl::IsUnavailable(status)) Kill(DescribeSourceLoss(status));
     process.RecordFailure(MakeGuestError(ECHILD, DescribePagingFailure(status)));
   };
-  options.deadline = Clock::now() + kTaskRestoreTimeout;
-  options.cgroup = cgroup_.get();
-  options.has_private_writes = (file_flags & task_files::kPrivateWrites) != 0;
   task_process->SetFileFlags(file_flags);
-  FF_RETURN_IF_ERROR(task_process->GetProcess().RestoreImage(std::move(image), options));
+  RestoredProcess& process = task_process->GetProcess();
+  FF_RETURN_IF_ERROR(process.RestoreImage(
+      image_, {.stdout_fd = stdout_fd,
+               .stderr_fd = log_->GetFd(),
+               .deadline = Clock::now() + kTaskRestoreTimeout,
+               .cgroup = cgroup_.get(),
+               .socket_path = context_.config.GetGuestSocketPath(),
+               .on_paging_failure = on_paging_failure,
+               .has_private_writes = (file_flags & task_files::kPrivateWrites) != 0}));
   return task_process;
 }
 
@@ -178,10 +148,7 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
   AttemptOutcome outcome = WaitForOutcome();
   if (outcome.is_retriable)
     outcome.failure_reason = process_->ExplainFailure(outcome.failure_reason);
-  const uid_t owner_uid = GetMember()->GetView().GetState()->record.owner_uid();
-  GetMetrics()
-      .clone_cpu_seconds.Add({{"uid", absl::StrCat(owner_uid)}})
-      .Increment(static_cast<double>(MeasureUsage().cpu_us()) / 1e6);
+  MeasureUsage();
   task_processes_.KillProcesses();
   GetMember()->CancelCommit();
   if (outcome.is_source_timeout) {

@@ -71,14 +71,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // the clone ends.
   absl::StatusOr<std::shared_ptr<TaskProcess>> StartTaskProcess(int stdout_fd, int channel_fd,
                                                                 uint32_t file_flags);
-  // Likewise for `command`, with private writes. See RestoredProcess::Options.
-  absl::StatusOr<std::shared_ptr<TaskProcess>> StartCommandProcess(
-      const std::shared_ptr<const ForkImage>& image, const ProcessCommand& command, int stdin_fd,
-      int stdout_fd, int stderr_fd);
-  // Returns the result of `open_image`, which is kept until a call has another `key`.
-  absl::StatusOr<ForkImage> GetCommandImage(
-      const std::string& key, absl::FunctionRef<absl::StatusOr<ForkImage>()> open_image);
-  const std::shared_ptr<GenerationFiles>& GetFiles() const { return image_->files; }
   std::weak_ptr<CloneCgroup> GetCgroup() const { return cgroup_; }
   const TaskProcessSet& GetTaskProcesses() const { return task_processes_; }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
@@ -96,12 +88,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
  private:
   void RecordFailure(AttemptOutcome outcome);
   ProcessUsage MeasureProcesses();
-  absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(
-      const std::shared_ptr<const ForkImage>& image, const RestoredProcess::Options& options,
-      uint32_t file_flags);
-  absl::StatusOr<std::shared_ptr<TaskProcess>> TryRestoreTaskProcess(
-      std::shared_ptr<const ForkImage> image, RestoredProcess::Options options,
-      uint32_t file_flags);
+  absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd,
+                                                                  uint32_t file_flags);
   void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   std::string KeepWrittenFiles(AttemptOutcome& outcome);
@@ -122,9 +110,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   TaskProcessSet task_processes_;
   TemporaryNames temporary_names_;
-  absl::Mutex command_image_mutex_;
-  std::string command_image_key_ ABSL_GUARDED_BY(command_image_mutex_);
-  std::optional<ForkImage> command_image_ ABSL_GUARDED_BY(command_image_mutex_);
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;

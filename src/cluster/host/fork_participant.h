@@ -1,4 +1,4 @@
-// One host's share of one fork. docs/internals/architecture.md lists its roles and their threads.
+// One host's share of one fork. docs/architecture.md lists its roles and their threads.
 #pragma once
 
 #include <memory>

@@ -19,26 +19,6 @@ namespace {
 constexpr Duration kExitCheckInterval = 20ms;
 constexpr int kMaxKillRounds = 8;
 
-// Returns false if processes appear faster than they are killed. A guest can give any process a
-// snapshot's name, but it also controls the code of a real one.
-bool KillDescendants(pid_t init_pid, ino_t pid_namespace, bool spares_snapshots) {
-  std::set<pid_t> seen_pids = {init_pid};
-  for (int round = 0; round < kMaxKillRounds; ++round) {
-    const size_t seen_count = seen_pids.size();
-    for (const pid_t pid : ListProcessTree(init_pid)) {
-      if (!seen_pids.insert(pid).second) continue;
-      const auto pidfd = OpenPidfd(pid);
-      const auto namespaces = ListPidNamespaces(pid);
-      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, pid_namespace) > 0 &&
-          (!spares_snapshots || ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n")) {
-        KillProcess(pidfd->Get());
-      }
-    }
-    if (round > 0 && seen_pids.size() == seen_count) return true;
-  }
-  return false;
-}
-
 // Returns a /dev/null that never reports a false end of the input. Reads fail because of the access
 // mode 3, and opening /dev/stdin fails because its mount forbids devices. All clones share it,
 // since the release of a mount waits for an RCU grace period.
@@ -123,21 +103,13 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   };
   FF_ASSIGN_OR_RETURN(const int stdin_fd,
                       options.stdin_fd >= 0 ? options.stdin_fd : GetUnreadableInput());
-  const ImageMapping image_mapping =
-      options.command != nullptr ? ImageMapping() : image_->generation->DescribeImageMapping();
+  const ImageMapping image_mapping = image_->generation->DescribeImageMapping();
   has_collapse_filter_ = NeedsCollapseFilter(image_mapping);
   if (image_->files != nullptr) {
     FF_ASSIGN_OR_RETURN(view_,
                         image_->files->GetView().PrepareProcess(
                             image_->descriptor, options.has_private_writes, options.deadline));
   }
-  // No process may see the failed read. An init process that another kill has ended sends its
-  // signals too late for that.
-  const auto on_read_failure =
-      [this, init_pid = process_->GetNamespace().GetInitPid()](const absl::Status& error) {
-        if (on_paging_failure_) on_paging_failure_(error);
-        KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/false);
-      };
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
       .stdout_fd = options.stdout_fd,
@@ -146,13 +118,12 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .attach_pager = attach_pager,
       .served_files =
           std::make_shared<StoppablePageSource>(image_->generation, read_stop_source_.get_token()),
-      .on_read_failure = on_read_failure,
+      .on_read_failure = options.on_paging_failure,
       .socket_path = options.socket_path,
       .image_mapping = image_mapping,
       .stdin_fd = stdin_fd,
       .cgroup_fd = cgroup_fd,
       .view = view_,
-      .command = options.command,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.
@@ -161,8 +132,8 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   pid_namespace_inode_ = namespaces.front();
   if (image_->files != nullptr) {
     view_registration_ = image_->files->GetView().GetUsers().AddUser(
-        namespaces.front(), [this, on_read_failure](const absl::Status& error) {
-          on_read_failure(error);
+        namespaces.front(), [this](const absl::Status& error) {
+          if (on_paging_failure_) on_paging_failure_(error);
           process_->KillAndWaitForSignals();
         });
   }
@@ -172,7 +143,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
 
 absl::Status RestoredProcess::VerifyInheritedState() const {
   absl::Status status = process_->CheckReopenedFiles();
-  if (memory_ != nullptr) status.Update(memory_->DetectForeignCollapse());
+  status.Update(memory_->DetectForeignCollapse());
   status.Update(GetView().layers.CheckDiskSpace());
   if (status.ok()) return status;
   status = absl::AbortedError(status.message());  // Another attempt can succeed.
@@ -191,9 +162,24 @@ int RestoredProcess::WaitForExit() {
   return guest_exit.wait_status;
 }
 
+// A guest can give any process a snapshot's name, but it also controls the code of a real one.
 void RestoredProcess::KillExceptSnapshots() {
   const pid_t init_pid = process_->GetNamespace().GetInitPid();
-  if (!KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/true)) KillNamespace();
+  std::set<pid_t> seen_pids = {init_pid};
+  for (int round = 0; round < kMaxKillRounds; ++round) {
+    const size_t seen_count = seen_pids.size();
+    for (const pid_t pid : ListProcessTree(init_pid)) {
+      if (!seen_pids.insert(pid).second) continue;
+      const auto pidfd = OpenPidfd(pid);
+      const auto namespaces = ListPidNamespaces(pid);
+      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, GetPidNamespace()) > 0 &&
+          ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n") {
+        KillProcess(pidfd->Get());
+      }
+    }
+    if (round > 0 && seen_pids.size() == seen_count) return;
+  }
+  KillNamespace();  // Processes appear faster than they are killed.
 }
 
 bool RestoredProcess::PollForExit(TimePoint deadline) const {

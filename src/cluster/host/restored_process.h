@@ -34,8 +34,6 @@ class RestoredProcess {
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
     bool has_private_writes = false;  // As in ViewPolicy.
-    // As in RestoreRequest. The image then has only a descriptor and files.
-    const ProcessCommand* command = nullptr;
   };
 
   // Creates the namespaces, which do not depend on the image.

@@ -5,16 +5,13 @@
 #include "base/sleep.h"
 #include "cluster/host/fork_table.h"
 #include "cluster/job_files/host_resolver.h"
-#include "cluster/job_files/job_file_handover.h"
 #include "cluster/job_files/mount_query.h"
-#include "cluster/job_files/successor_table.h"
 #include "config/daemon_config.h"
 #include "job_files/job_file_connection.h"
 #include "job_files/job_file_store.h"
 #include "proto/job_file_service.grpc.pb.h"
 #include "rpc/channel_pool.h"
 #include "rpc/status.h"
-#include "store/fork_store.h"
 
 namespace flockfork {
 namespace {
@@ -22,13 +19,6 @@ namespace {
 constexpr Duration kExpiryCheckInterval = 5s;
 // A read of a published file can hang, and then keeps its thread.
 constexpr int kMaxOperationsPerUser = 512;
-
-bool CanReadFromCopies(const proto::JobFileRequest::Read& read) {
-  // A copy can be incomplete, which a short read would not show.
-  return !read.allows_short_read() && std::ranges::all_of(read.file_ids(), [](uint64_t file_id) {
-    return file_id > kMaxReservedJobFileId && (file_id & kPublishedJobFileBit) == 0;
-  });
-}
 
 }  // namespace
 
@@ -38,9 +28,7 @@ class JobFileService::Server final : public proto::JobFiles::Service {
       : file_config_(context.config.files),
         channels_(context.channels),
         resolver_(context.hosts, table),
-        successors_(context.forks.GetEtcdClient()),
         store_(context.config.data_directory / "job-files", Clock::now()),
-        handover_(context, store_),
         hosts_{context.this_host.name(), context.config.min_free_disk_bytes,
                std::bind_front(&Server::RunLocally, this),
                std::bind_front(&Server::RunRemotely, this)},
@@ -51,17 +39,11 @@ class JobFileService::Server final : public proto::JobFiles::Service {
         }) {}
 
   const JobFileHosts& GetHosts() const { return hosts_; }
-  JobFileHandover& GetHandover() { return handover_; }
 
   grpc::Status RunOperation(grpc::ServerContext* /*context*/, const proto::JobFileRequest* request,
                             proto::JobFileReply* reply) override {
     UniqueFd no_fd;
     return ToGrpcStatus(RunLocally(*request, *reply, no_fd));
-  }
-
-  grpc::Status WriteChunk(grpc::ServerContext* /*context*/, const proto::JobFileChunk* chunk,
-                          proto::JobFileReply* /*reply*/) override {
-    return ToGrpcStatus(store_.ImportChunk(*chunk, hosts_.min_free_disk_bytes, Clock::now()));
   }
 
  private:
@@ -83,28 +65,7 @@ class JobFileService::Server final : public proto::JobFiles::Service {
 
   absl::Status RunRemotely(const std::string& host_name, const proto::JobFileRequest& request,
                            proto::JobFileReply& reply) {
-    const Duration timeout = request.timeout_ms() * 1ms;
-    const TimePoint deadline = Clock::now() + timeout;
-    const std::vector<std::string> successors = successors_.ListSuccessors(host_name);
-    if (request.has_removal() || request.has_lifetime_ms()) {
-      // Each gets the whole timeout, and the drained hosts, which may be gone, come last.
-      for (auto name = successors.rbegin(); name != successors.rend(); ++name) {
-        CallHost(*name, request, Clock::now() + timeout, reply).IgnoreError();
-      }
-      return CallHost(host_name, request, Clock::now() + timeout, reply);
-    }
-    if (!successors.empty() && request.has_read() && CanReadFromCopies(request.read())) {
-      const absl::Status status =
-          CallHost(successors.back(), request, deadline - timeout / 2, reply);
-      if (status.ok() && reply.missing_file_ids().empty()) return status;
-      reply.Clear();
-    }
-    return CallHost(host_name, request, deadline, reply);
-  }
-
-  absl::Status CallHost(const std::string& host_name, const proto::JobFileRequest& request,
-                        TimePoint deadline, proto::JobFileReply& reply) {
-    if (UniqueFd no_fd; host_name == hosts_.own_name) return RunLocally(request, reply, no_fd);
+    const TimePoint deadline = Clock::now() + request.timeout_ms() * 1ms;
     FF_ASSIGN_OR_RETURN(const proto::HostReference host, resolver_.FindHost(host_name, deadline));
     grpc::ClientContext context;
     SetDeadline(context, deadline);
@@ -117,9 +78,7 @@ class JobFileService::Server final : public proto::JobFiles::Service {
   const DaemonConfig::Files file_config_;
   ChannelPool& channels_;
   HostResolver resolver_;
-  SuccessorTable successors_;
   JobFileStore store_;
-  JobFileHandover handover_;
   const JobFileHosts hosts_;
   absl::Mutex mutex_;
   std::map<uid_t, int> operation_counts_ ABSL_GUARDED_BY(mutex_);
@@ -134,8 +93,6 @@ JobFileService::~JobFileService() = default;
 void JobFileService::ServeConnection(int socket_fd, uid_t uid) {
   ServeJobFileConnection(socket_fd, uid, server_->GetHosts());
 }
-
-JobFileHandover& JobFileService::GetHandover() { return server_->GetHandover(); }
 
 grpc::Service& JobFileService::GetRpcService() { return *server_; }
 

@@ -11,7 +11,6 @@ class Service;
 namespace flockfork {
 
 class ForkTable;
-class JobFileHandover;
 struct ClusterContext;
 
 // Keeps this host's job files, and relays its guests' operations to the other hosts. Thread-safe.
@@ -23,7 +22,6 @@ class JobFileService {
   // Works as ServeJobFileConnection.
   void ServeConnection(int socket_fd, uid_t uid);
 
-  JobFileHandover& GetHandover();
   grpc::Service& GetRpcService();
 
  private:

@@ -1,7 +1,5 @@
 #include "cluster/launch/fork_launch.h"
 
-#include <spdlog/spdlog.h>
-
 #include "cluster/host/control_service.h"
 #include "cluster/host/testing/host_fixture.h"
 #include "cluster/launch/fork_record.h"
@@ -42,7 +40,7 @@ class LaunchHost : public HostServices {
   ForkTable table_{context_};
   ControlService service_{context_, table_,
                           [](uid_t, TimePoint, TimePoint) { return absl::OkStatus(); },
-                          [](const auto&) { return proto::TaskDemand(); }, [](auto&) {}};
+                          [](const auto&) { return proto::TaskDemand(); }, [] { return 0; }};
   const std::unique_ptr<ControlPort> port_ =
       GetValue(ControlPort::Open(context_.channels, this_host_.address(), this_host_.control_port(),
                                  {&service_}, [](UniqueFd) {}));
@@ -100,8 +98,6 @@ class ForkLaunchTest : public SingleEtcdFixture {
 };
 
 TEST_F(ForkLaunchTest, ImageOfAnExitedGuestIsLaunchedRepeatedlyAndFromAnyHost) {
-  // ThreadSanitizer does not see the guard of spdlog's registry, so no launch may create that.
-  ASSERT_NE(spdlog::default_logger(), nullptr);
   const SharedCapturedImage image = CaptureImage();
   const auto launch_image = [&] { return LaunchImage(first_host_, image); };
   auto first_fork_id = std::async(std::launch::async, launch_image);

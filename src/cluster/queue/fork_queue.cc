@@ -50,12 +50,10 @@ std::optional<proto::HostGrant> QueueTicket::GetGrant() const {
   return queue_.entries_.at(key_)->grant;
 }
 
-ForkQueue::ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts,
-                     ChannelPool& channels)
+ForkQueue::ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts)
     : etcd_(etcd),
       registry_(registry),
       hosts_(hosts),
-      channels_(channels),
       thread_("ff-queue", [this] { return RunStep(); }) {}
 
 ForkQueue::~ForkQueue() {
@@ -194,7 +192,7 @@ absl::Status ForkQueue::UpdateEvaluator(const EvaluatorRole& role, bool has_entr
   if (revision == 0) return absl::OkStatus();
   spdlog::info("this host now evaluates the queue");
   last_role_revision_ = revision;
-  evaluator_ = std::make_unique<QueueEvaluator>(etcd_, hosts_, channels_, revision);
+  evaluator_ = std::make_unique<QueueEvaluator>(etcd_, hosts_, revision);
   return absl::OkStatus();
 }
 

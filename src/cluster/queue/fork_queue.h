@@ -1,4 +1,4 @@
-// This daemon's access to the pool's queue. docs/reference/queue.md has the design.
+// This daemon's access to the pool's queue. docs/queue.md has the design.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -16,7 +16,6 @@
 
 namespace flockfork {
 
-class ChannelPool;
 class ForkQueue;
 class HostDirectory;
 class HostRegistry;
@@ -45,8 +44,7 @@ class QueueTicket {
 // the first ticket, and soon no watch without one. Thread-safe. Must outlive its tickets.
 class ForkQueue {
  public:
-  ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts,
-            ChannelPool& channels);
+  ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts);
   ~ForkQueue();
 
   // Never blocks. `on_grant` runs on another thread and must not block.
@@ -77,7 +75,6 @@ class ForkQueue {
   EtcdClient& etcd_;
   const HostRegistry& registry_;
   HostDirectory& hosts_;
-  ChannelPool& channels_;
 
   absl::Mutex mutex_;
   std::map<std::string, std::shared_ptr<LocalEntry>> entries_ ABSL_GUARDED_BY(mutex_);  // By key.

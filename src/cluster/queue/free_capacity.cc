@@ -10,20 +10,12 @@
 namespace flockfork {
 namespace {
 
-// A host refuses starts until an ended clone has released its resources, which must not end a hold.
-// The delays of these retries add up to 2.5 s. A host that still refuses keeps no other one idle.
-constexpr uint32_t kMaxFailedStartsForHold = 8;
-
 void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) {
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_full, candidate.clone_count,
                       UINT64_MAX - candidate.free_core_count);
   });
   candidates.resize(std::min(candidates.size(), max_count));
-}
-
-void RemoveClone(HostUsage& usage, const CloneDemand& demand) {
-  usage.RemoveResources(ComputeForkResources(demand, 1), {.parent_key = demand.parent_key});
 }
 
 }  // namespace
@@ -43,7 +35,7 @@ FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolO
   }
   for (const proto::HostRecord& record : hosts) {
     const std::string& name = record.host().name();
-    const Resources capacity = capacities_[name] = GetHostCapacity(record);
+    const Resources capacity = GetHostCapacity(record);
     if (!record.is_draining() && CanHoldClone(capacity, GetHostUsage(usage_, name), {})) {
       open_hosts_.emplace_hint(open_hosts_.end(), name, capacity);
     }
@@ -54,40 +46,6 @@ bool FreeCapacity::HasRoom(const std::string& host_name, const CloneDemand& dema
   const auto host = open_hosts_.find(host_name);
   return host != open_hosts_.end() &&
          CanHoldClone(host->second, GetHostUsage(usage_, host_name), demand);
-}
-
-bool FreeCapacity::HasRoomWithout(const std::string& host_name,
-                                  std::span<const CloneDemand> ended_clones,
-                                  const CloneDemand& demand) const {
-  HostUsage usage = GetHostUsage(usage_, host_name);
-  for (const CloneDemand& clone : ended_clones) RemoveClone(usage, clone);
-  return CanHoldClone(capacities_.at(host_name), usage, demand);
-}
-
-void FreeCapacity::RemoveEndingClone(const std::string& host_name, const CloneDemand& demand) {
-  RemoveClone(usage_[host_name], demand);
-  open_hosts_.erase(host_name);
-}
-
-std::vector<Candidate> FreeCapacity::RankUsableHosts(const QueueRequest& request,
-                                                     const ForkOccupancy& fork,
-                                                     uint32_t elapsed_delay_count) const {
-  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
-  RemoveColdCandidates(
-      candidates, fork.host_names.size() + fork.granted_host_names.size() + request.max_clone_count,
-      elapsed_delay_count);
-  return candidates;
-}
-
-std::vector<Candidate> FreeCapacity::RankFullHosts(const QueueRequest& request,
-                                                   const ForkOccupancy& fork,
-                                                   uint32_t elapsed_delay_count) const {
-  std::vector<Candidate> candidates = RankUsableHosts(request, fork, elapsed_delay_count);
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    return !candidate.is_full || absl::c_linear_search(fork.host_names, candidate.host.name()) ||
-           absl::c_linear_search(fork.granted_host_names, candidate.host.name());
-  });
-  return candidates;
 }
 
 bool FreeCapacity::IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
@@ -112,11 +70,14 @@ std::vector<std::string> FreeCapacity::ListFreeHosts(const PlacementRequest& pla
 
 std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
                                                    const ForkOccupancy& fork,
-                                                   uint32_t elapsed_delay_count,
-                                                   size_t min_count) const {
+                                                   uint32_t elapsed_delay_count) const {
   // Most requests of a long queue end here, without a ranking of all hosts.
+  const size_t min_count = request.min_clone_count;
   if (ListFreeHosts(request.placement, fork, min_count).size() < min_count) return {};
-  std::vector<Candidate> candidates = RankUsableHosts(request, fork, elapsed_delay_count);
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  RemoveColdCandidates(
+      candidates, fork.host_names.size() + fork.granted_host_names.size() + request.max_clone_count,
+      elapsed_delay_count);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return !IsFreeForFork(candidate.host.name(), request.placement, fork);
   });
@@ -184,11 +145,7 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
 bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
                                        bool is_overdue) {
   const CloneDemand& demand = request.placement.demand;
-  PlacementRequest placement = request.placement;
-  if (request.failed_start_count <= kMaxFailedStartsForHold) {
-    for (const std::string& name : request.refusing_hosts) placement.excluded_hosts.erase(name);
-  }
-  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
   if (candidates.size() < request.min_clone_count) return false;
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);

@@ -23,21 +23,17 @@ void LogError(const absl::Status& status) {
 
 ForkOccupancy DescribeOccupancy(const ForkState& state) {
   const proto::ForkRecord& record = state.record;
-  ForkOccupancy fork{
-      .owner_uid = record.owner_uid(),
-      .is_committed = state.IsCommitted(),
-      .placement = MakePlacementRequest(record),
-      .is_elastic = record.is_elastic(),
-      .is_preemptible = record.is_preemptible() && record.source_loss_reason().empty(),
-      .priority = record.priority(),
-      .created_unix_us = record.created_unix_us()};
+  ForkOccupancy fork{.owner_uid = record.owner_uid(),
+                     .is_committed = state.IsCommitted(),
+                     .placement = MakePlacementRequest(record),
+                     .is_elastic = record.is_elastic()};
   if (IsListedServer(record, record.parent_host()))
     fork.parent_host_name = record.parent_host().name();
   if (state.has_coordinator) {
     fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
   }
   for (const proto::MemberRecord& clone : std::span(state.members).subspan(1)) {
-    if (clone.has_exited() || IsServingNestedFork(clone) || IsSuspended(record, clone)) continue;
+    if (clone.has_exited() || IsServingNestedFork(clone)) continue;
     if (clone.has_host()) {
       fork.host_names.push_back(clone.host().name());
     } else if (clone.state() == proto::MemberRecord::RUNNING && state.has_coordinator) {
@@ -98,11 +94,9 @@ absl::Status QueueView::PutEntry(const etcd::KeyValue& stored, TimePoint now) {
   Entry& entry = entries_[stored.key()] = {.stored = stored, .request = DecodeQueueRequest(value)};
   QueueRequest& request = entry.request;
   entry.is_for_restart = request.max_clone_count == 0;
-  // The remaining hosts are excluded only until retry_time.
-  std::erase_if(request.refusing_hosts, [&](const std::string& name) {
-    return !request.placement.excluded_hosts.insert(name).second;
-  });
-  if (!request.refusing_hosts.empty()) {
+  for (const std::string& name : request.refusing_hosts) {
+    if (!request.placement.excluded_hosts.insert(name).second) continue;
+    entry.avoided_host_names.push_back(name);
     entry.retry_time = now + GetRetryDelay(request.failed_start_count);
   }
   if (value.has_grant()) {
@@ -145,7 +139,7 @@ QueueView::Input QueueView::PrepareInput(TimePoint now) {
   for (auto& [key, entry] : entries_) {
     if (entry.retry_time <= now) {
       entry.retry_time = TimePoint::max();
-      for (const std::string& name : entry.request.refusing_hosts) {
+      for (const std::string& name : entry.avoided_host_names) {
         entry.request.placement.excluded_hosts.erase(name);
       }
     }

@@ -46,7 +46,8 @@ class QueueView {
     QueueRequest request;  // After a grant, what remains of it.
     bool is_for_restart = false;
     std::vector<std::string> granted_host_names;
-    TimePoint retry_time = TimePoint::max();    // Until then, the refusing hosts are excluded.
+    std::vector<std::string> avoided_host_names;  // Among the excluded hosts until retry_time.
+    TimePoint retry_time = TimePoint::max();
     TimePoint removal_time = TimePoint::max();  // Set once the key is deleted.
   };
 

@@ -1,4 +1,4 @@
-// The cgroups of one host. See docs/reference/resources.md.
+// The cgroups of one host. See docs/resources.md.
 //
 //   SUBTREE/daemon                           flockforkd, its images and each clone's init
 //   SUBTREE/clones/user-UID/FORK_ID.NUMBER   see CloneCgroup

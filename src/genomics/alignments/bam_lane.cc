@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <future>
 #include <set>
@@ -10,52 +9,24 @@
 #include "base/pipe.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
-#include "base/spool_file.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
 #include "genomics/lanes/stored_lane.h"
 #include "genomics/lanes/stream_lane.h"
 #include "genomics/reads/range_decoder.h"
-#include "storage/location.h"
 
 namespace flockfork {
 namespace {
 
-// The last container of CRAM 2.1.
-constexpr std::string_view kCram2EndMarker("\xe0\x45\x4f\x46\0\0\0\0\1\0\0\1\0\6\6\1\0\1\0\1\0",
-                                           21);
-constexpr size_t kMaxEndMarkerBytes = kCramEndMarker.size();
+constexpr std::string_view kEndMarker(
+    "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0"
+    "\0\0\0\0\0\0\0\0",
+    28);
 
-absl::Status CheckEndMarker(std::string_view first_bytes, std::string_view last_bytes) {
-  const bool is_cram = first_bytes.starts_with("CRAM");
-  if (is_cram ? last_bytes.ends_with(kCramEndMarker) || last_bytes.ends_with(kCram2EndMarker)
-              : last_bytes.ends_with(kBgzfEndMarker)) {
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError(
-      absl::StrFormat("the %s file is truncated: it has no end marker", is_cram ? "CRAM" : "BAM"));
+absl::Status CheckEndMarker(std::string_view last_bytes) {
+  if (last_bytes.ends_with(kEndMarker)) return absl::OkStatus();
+  return absl::FailedPreconditionError("the BAM file is truncated: it has no end marker");
 }
-
-// Succeeds for a stream.
-absl::Status CheckStoredEndMarker(const LaneFile& lane) {
-  const uint64_t size = lane.GetSize().value_or(0);
-  if (size < kMaxEndMarkerBytes) return absl::OkStatus();
-  std::string first_bytes(kMaxEndMarkerBytes, '\0');
-  std::string last_bytes = first_bytes;
-  FF_RETURN_IF_ERROR(lane.ReadRange(0, first_bytes).status());
-  FF_RETURN_IF_ERROR(lane.ReadRange(size - last_bytes.size(), last_bytes).status());
-  return CheckEndMarker(first_bytes, last_bytes);
-}
-
-class EmptyLane : public LaneFile {
- public:
-  using LaneFile::LaneFile;
-
-  std::optional<uint64_t> GetSize() const override { return std::nullopt; }
-
- private:
-  absl::StatusOr<size_t> ReadBytes(std::span<char>, const std::stop_token&) override { return 0; }
-};
 
 // What flockfork-encode writes for a BAM lane.
 class BamLane : public LaneFile {
@@ -88,7 +59,11 @@ class BamLane : public LaneFile {
   }
 
   absl::Status StartEncoder() {
-    FF_RETURN_IF_ERROR(CheckStoredEndMarker(*bam_lane_));
+    if (const uint64_t size = bam_lane_->GetSize().value_or(0); size >= kEndMarker.size()) {
+      std::string last_bytes(kEndMarker.size(), '\0');
+      FF_RETURN_IF_ERROR(bam_lane_->ReadRange(size - last_bytes.size(), last_bytes).status());
+      FF_RETURN_IF_ERROR(CheckEndMarker(last_bytes));
+    }
     // Unlike a pipe, a socket needs no handling of SIGPIPE.
     FF_ASSIGN_OR_RETURN(SocketPair input, CreateSocketPair(SOCK_STREAM));
     FF_ASSIGN_OR_RETURN(Pipe output, CreatePipe());
@@ -101,15 +76,13 @@ class BamLane : public LaneFile {
   }
 
   absl::Status SendBam(UniqueFd socket) {
-    std::string first_bytes;
     std::string last_bytes;
     while (true) {
       FF_ASSIGN_OR_RETURN(const SharedBytes chunk, bam_lane_->ReadChunk({}));
       const size_t size = chunk.bytes.size();
-      if (size == 0) return CheckEndMarker(first_bytes, last_bytes);
-      if (first_bytes.empty()) first_bytes = chunk.bytes.substr(0, 4);
-      if (size >= kMaxEndMarkerBytes) last_bytes.clear();
-      last_bytes += chunk.bytes.substr(size - std::min(size, kMaxEndMarkerBytes));
+      if (size == 0) return CheckEndMarker(last_bytes);
+      if (size >= kEndMarker.size()) last_bytes.clear();
+      last_bytes += chunk.bytes.substr(size - std::min(size, kEndMarker.size()));
       // The encoder has exited, and its status has the cause.
       if (SendAll(socket.Get(), chunk.bytes.data(), size) != 0) return absl::OkStatus();
     }
@@ -125,8 +98,7 @@ class BamLane : public LaneFile {
 
 MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t input_index,
                           size_t lane_index) {
-  if (lanes_by_input.size() == 1 || input_index > 1 ||
-      lane_index >= lanes_by_input[1 - input_index].size()) {
+  if (lanes_by_input.size() == 1 || lane_index >= lanes_by_input[1 - input_index].size()) {
     return EncodingRequest::ALL_MATES;
   }
   const std::string& first_path = lanes_by_input[0][lane_index]->GetPath();
@@ -142,17 +114,15 @@ bool IsBamLane(const LaneFile& lane) {
   const absl::StatusOr<std::unique_ptr<LaneFile>> copy = lane.ReopenLane();
   if (!copy.ok()) return false;
   SharedBytes chunk = (*copy)->ReadChunk({}).value_or(SharedBytes());
-  if (chunk.bytes.starts_with("CRAM")) return true;
-  if (!chunk.bytes.starts_with(kBgzfEndMarker.substr(0, 4))) return false;
+  if (!chunk.bytes.starts_with(kEndMarker.substr(0, 4))) return false;
   RangeDecoder decoder([&chunk](uint64_t) { return std::exchange(chunk, {}); }, /*is_gzip=*/true,
                        {});
   return decoder.ReadText().value_or("").starts_with("BAM\1");
 }
 
-absl::StatusOr<std::string> DescribeLane(const LaneFile& lane, const std::string& reference_path) {
+absl::StatusOr<std::string> ReadReadGroupLines(const LaneFile& lane) {
   EncodingRequest request;
-  request.set_describes_lane(true);
-  request.set_input_reference_path(reference_path);
+  request.set_prints_read_groups(true);
   FF_ASSIGN_OR_RETURN(std::unique_ptr<LaneFile> copy, lane.ReopenLane());
   BamLane lines(std::move(copy), request);
   for (std::string text;;) {
@@ -168,40 +138,6 @@ std::unique_ptr<LaneFile> ConvertBamLane(std::unique_ptr<LaneFile> lane, MateSel
   return std::make_unique<BamLane>(std::move(lane), request);
 }
 
-// Fails if the job needs the lane's own order.
-absl::Status CheckCanCollate(size_t input_count, MateSelection mates) {
-  const bool supplies_both_inputs = input_count == 2 && (mates == EncodingRequest::FIRST_MATES ||
-                                                         mates == EncodingRequest::SECOND_MATES);
-  if (input_count > 1 && !supplies_both_inputs) {
-    return absl::InvalidArgumentError(
-        "the file is sorted by coordinate, so its reads cannot be paired with those of another "
-        "file by position; merge the mates into one file, and give only that");
-  }
-  return absl::OkStatus();
-}
-
-// Returns `lane`, or a copy on this host if the hosts cannot read ranges of it.
-absl::StatusOr<std::unique_ptr<LaneFile>> ProvideRanges(std::unique_ptr<LaneFile> lane,
-                                                        JobStorage& storage) {
-  if (lane->HasRanges()) return lane;
-  const std::string context = "cannot copy " + lane->GetPath() + " to this host's data directory";
-  const absl::StatusOr<JobFile> file = storage.GetLease().GetClient().CreateFile();
-  FF_RETURN_IF_ERROR(AddContext(file.status(), context));
-  SetMinFreeDiskBytes(file->min_free_disk_bytes);
-  uint64_t size_bytes = 0;
-  while (true) {
-    FF_ASSIGN_OR_RETURN(const SharedBytes chunk, lane->ReadChunk({}));
-    if (chunk.bytes.empty()) break;
-    FF_RETURN_IF_ERROR(AddContext(WriteToSpoolFile(file->fd.Get(), chunk.bytes), context));
-    size_bytes += chunk.bytes.size();
-  }
-  FF_RETURN_IF_ERROR(AddContext(lane->CheckUnchanged(), lane->GetPath()));
-  lane = OpenStoredLane(MakeJobFileLocation(lane->GetPath(), file->name, size_bytes),
-                        std::bind_front(&JobStorage::GetAccess, &storage));
-  FF_RETURN_IF_ERROR(AddContext(CheckStoredEndMarker(*lane), lane->GetPath()));
-  return lane;
-}
-
 }  // namespace
 
 bool IsBamFile(const std::string& path) {
@@ -209,35 +145,21 @@ bool IsBamFile(const std::string& path) {
   return lane.ok() && IsBamLane(**lane);
 }
 
-absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input,
-                                          JobStorage& storage, const std::string& reference_path) {
-  BamInputs inputs{.reference_path = reference_path};
+absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
+  BamInputs inputs;
   std::set<std::string> known_lines;
   for (size_t input_index = 0; input_index < lanes_by_input.size(); ++input_index) {
     for (size_t lane_index = 0; lane_index < lanes_by_input[input_index].size(); ++lane_index) {
       std::unique_ptr<LaneFile>& lane = lanes_by_input[input_index][lane_index];
       if (!IsBamLane(*lane)) continue;
       inputs.has_bam_lane = true;
-      const absl::StatusOr<std::string> text = DescribeLane(*lane, reference_path);
+      const absl::StatusOr<std::string> text = ReadReadGroupLines(*lane);
       FF_RETURN_IF_ERROR(AddContext(text.status(), lane->GetPath()));
-      const std::vector<std::string> lines = absl::StrSplit(*text, '\n');
-      for (const std::string& line : lines) {
-        if (line.starts_with("@RG") && known_lines.insert(line).second)
-          inputs.read_group_lines.push_back(line);
+      for (const absl::string_view line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
+        if (known_lines.emplace(line).second) inputs.read_group_lines.emplace_back(line);
       }
       const MateSelection mates = SelectMates(lanes_by_input, input_index, lane_index);
-      const absl::Status status = CheckCanCollate(lanes_by_input.size(), mates);
-      if (std::ranges::count(lines, kCoordinateOrderLine) > 0) {
-        FF_RETURN_IF_ERROR(AddContext(status, lane->GetPath()));
-      }
-      if (status.ok() && std::ranges::count(lines, kNeedsCollationLine) > 0) {
-        auto file = std::exchange(lane, std::make_unique<EmptyLane>(lane->GetPath()));
-        if (inputs.collated_lanes.contains(lane_index)) continue;  // It supplies both inputs.
-        FF_ASSIGN_OR_RETURN(inputs.collated_lanes[lane_index],
-                            ProvideRanges(std::move(file), storage));
-      } else {
-        lane = ConvertBamLane(std::move(lane), mates);
-      }
+      lane = ConvertBamLane(std::move(lane), mates);
     }
   }
   return inputs;

@@ -6,7 +6,7 @@
 #include <absl/strings/strip.h>
 
 #include "genomics/compression/gzip_codec.h"
-#include "genomics/lanes/sam_header_line.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {

@@ -5,10 +5,10 @@
 
 namespace flockfork {
 
-// Converts BAM or CRAM on standard input to FASTQ on standard output, as `samtools fastq` does.
-absl::Status ConvertBamToFastq(const EncodingRequest& request);
+// Converts the BAM file on standard input to FASTQ on standard output, as `samtools fastq` does.
+absl::Status ConvertBamToFastq(MateSelection selection);
 
-// Prints the @RG lines of that input, and the lines of encoding_request.h that describe its order.
-absl::Status DescribeLane(const EncodingRequest& request);
+// Prints the @RG lines of the BAM file on standard input.
+absl::Status PrintReadGroups();
 
 }  // namespace flockfork

@@ -11,13 +11,11 @@
 #include "base/text_file.h"
 #include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/read_extraction.h"
-#include "genomics/alignments/tagged_reads.h"
-#include "genomics/encoder/cram_writer.h"
 #include "genomics/encoder/fastq_writer.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/range_merger.h"
 #include "genomics/encoder/sam_encoder.h"
-#include "genomics/lanes/sam_header_line.h"
+#include "genomics/reads/sam_header_line.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
@@ -101,7 +99,6 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
         !(request.keeps_input_tags() && StartsWithSam(parent_text, *task_text))) {
       // An empty output can be SAM without a header and without aligned reads.
       if (!task_text->empty() || request.collects_files()) {
-        FF_RETURN_IF_ERROR(CheckHasNoPlaceholder(tagged_reads, "an output other than SAM"));
         FF_RETURN_IF_ERROR(TagRestorer(tagged_reads).CheckHasNoTags());
       }
       return EncodeText(request, parent_text, *task_text, output);
@@ -115,16 +112,13 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
   return encoder.FinishText();
 }
 
-absl::Status WriteStandardOutput(const EncodingRequest& request,
+absl::Status WriteStandardOutput(OutputFormat format,
                                  const std::function<absl::Status(BGZF*)>& write_content) {
-  const char* mode = request.precedes_cram() ? "w0" : "w";
-  if (request.format() == EncodingRequest::TEXT) mode = "wu";
-  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(bgzf_dopen(dup(STDOUT_FILENO), mode),
-                                                      bgzf_close);
+  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
+      bgzf_dopen(dup(STDOUT_FILENO), format == EncodingRequest::TEXT ? "wu" : "w"), bgzf_close);
   const int thread_count =
       std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
-  if (output == nullptr ||
-      (!request.precedes_cram() && bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0)) {
+  if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
     return MakeErrnoError("cannot start a BGZF writer with %d threads", thread_count);
   }
   FF_RETURN_IF_ERROR(write_content(output.get()));
@@ -136,13 +130,12 @@ absl::Status WriteSummary(const proto::EncodingSummary& summary) {
                                                        : MakeErrnoError("cannot write the summary");
 }
 
-absl::Status MergeRange(const EncodingRequest& request) {
+absl::Status MergeRange() {
   RangeMerger merger;
   FF_RETURN_IF_ERROR(WriteStandardOutput(
-      request, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
+      EncodingRequest::BAM, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
   proto::EncodingSummary summary;
   FF_ASSIGN_OR_RETURN(*summary.mutable_range(), merger.SummarizeRange(STDOUT_FILENO));
-  merger.GetStatistics().WriteSummary(request, summary);
   return WriteSummary(summary);
 }
 
@@ -152,27 +145,25 @@ absl::Status EncodeTaskOutput() {
     return absl::InvalidArgumentError(
         absl::StrCat("descriptor ", kEncodingRequestFd, " has no request of `flockfork map`"));
   }
-  if (request.fastq_mates() != EncodingRequest::NO_MATES) return ConvertBamToFastq(request);
-  if (request.describes_lane()) return DescribeLane(request);
-  if (request.sort_step() == EncodingRequest::MERGE) return MergeRange(request);
+  if (request.fastq_mates() != EncodingRequest::NO_MATES)
+    return ConvertBamToFastq(request.fastq_mates());
+  if (request.prints_read_groups()) return PrintReadGroups();
+  if (request.sort_step() == EncodingRequest::MERGE) return MergeRange();
   if (request.sort_step() == EncodingRequest::INDEX) return BuildIndex();
-  if (request.cram_step() != EncodingRequest::NO_CRAM_STEP) {
-    FF_ASSIGN_OR_RETURN(const proto::EncodingSummary summary, RunCramStep(request));
-    return WriteSummary(summary);
-  }
 
   SetMinFreeDiskBytes(request.min_free_disk_bytes());
-  const auto run_writer = request.sort_step() == EncodingRequest::WRITE_RUNS
-                              ? std::make_unique<RunWriter>(request.marks_duplicates())
-                              : nullptr;
+  const auto run_writer =
+      request.sort_step() == EncodingRequest::WRITE_RUNS ? std::make_unique<RunWriter>() : nullptr;
   proto::EncodingSummary summary;
   const auto write_content = [&](BGZF* output) -> absl::Status {
     FF_ASSIGN_OR_RETURN(
         summary, EncodeProgramOutput(request, request.parent_output(), run_writer.get(), output));
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(WriteStandardOutput(request, write_content));
-  if (run_writer != nullptr) FF_RETURN_IF_ERROR(run_writer->FinishRuns(summary));
+  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format(), write_content));
+  if (run_writer != nullptr) {
+    FF_ASSIGN_OR_RETURN(*summary.mutable_runs(), run_writer->FinishRuns());
+  }
   return WriteSummary(summary);
 }
 

@@ -1,15 +1,12 @@
 #include "genomics/encoder/sam_encoder.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <set>
 
-#include "genomics/alignments/tagged_reads.h"
 #include "genomics/alignments/task_header.h"
-#include "genomics/lanes/sam_header_line.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
@@ -22,28 +19,10 @@ constexpr size_t kMaxParsedHeaderBytes = 64 << 10;
 absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
   if (const std::optional<SamFields> fields = SplitSamRecord(line)) return *fields;
   return absl::InvalidArgumentError(
-      absl::StrFormat("BAM, CRAM, --flagstat, read groups and tags need SAM, but the program "
-                      "wrote a line that is not SAM: \"%s\"; "
+      absl::StrFormat("BAM output, read groups and tags need SAM, but the program wrote a line "
+                      "that is not SAM: \"%s\"; "
                       "make it write SAM (-a for minimap2)",
                       absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
-}
-
-// Makes the SAM record `line` that of an unpaired read. Returns the new offset of its tags.
-size_t RemoveMateFields(std::string& line) {
-  constexpr uint64_t kPairFlags =
-      BAM_FPAIRED | BAM_FPROPER_PAIR | BAM_FMUNMAP | BAM_FMREVERSE | BAM_FREAD1 | BAM_FREAD2;
-  constexpr int kFieldCount = 11;
-  std::vector<std::string> fields = absl::StrSplit(line, '\t');
-  fields.resize(std::max<size_t>(fields.size(), kFieldCount));
-  fields[1] = absl::StrCat(std::strtoull(fields[1].c_str(), nullptr, 10) & ~kPairFlags);
-  fields[6] = "*";
-  fields[7] = fields[8] = "0";
-  line = absl::StrJoin(fields.begin(), fields.begin() + kFieldCount, "\t");
-  const size_t tags_offset = line.size();
-  for (const std::string& tag : std::span(fields).subspan(kFieldCount)) {
-    if (!tag.starts_with("MC:") && !tag.starts_with("MQ:")) absl::StrAppend(&line, "\t", tag);
-  }
-  return tags_offset;
 }
 
 }  // namespace
@@ -83,22 +62,7 @@ absl::StatusOr<proto::EncodingSummary> SamEncoder::FinishText() {
     FF_RETURN_IF_ERROR(EncodeLine());
   }
   FF_RETURN_IF_ERROR(FinishHeader());
-  statistics_.WriteSummary(request_, summary_);
-  if (request_.precedes_cram() && run_writer_ == nullptr) CompleteCramInput();
   return std::move(summary_);
-}
-
-void SamEncoder::CompleteCramInput() {
-  proto::CramInput& input = *summary_.mutable_cram_input();
-  for (proto::ReferenceSpan& span : *input.mutable_spans()) {
-    const auto reference_id = static_cast<int>(span.reference_id());
-    span.set_name(sam_hdr_tid2name(header_.get(), reference_id));
-    span.set_sequence_length(sam_hdr_tid2len(header_.get(), reference_id));
-  }
-  for (std::string_view lines = header_text_; !lines.empty();) {
-    const std::string_view line = TakeField(lines, '\n');
-    if (line.starts_with("@RG\t")) input.add_read_group_lines(std::string(line));
-  }
 }
 
 bool SamEncoder::IsHeaderLine() const { return is_in_header_ && StartsWithSamHeaderLine(line_); }
@@ -114,24 +78,21 @@ absl::Status SamEncoder::EncodeLine() {
   FF_RETURN_IF_ERROR(FinishHeader());
   if (is_in_parent_text_ && !request_.is_first_task()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
-  if (ParsesRecords(request_)) {
+  const bool is_bam = request_.format() == EncodingRequest::BAM;
+  if (is_bam) {
     FF_RETURN_IF_ERROR(CheckReferenceName(fields.reference_name));
     FF_RETURN_IF_ERROR(CheckReferenceName(fields.mate_reference_name));
   }
-  size_t tags_offset = line_.size() - fields.tags.size();
+  const size_t tags_offset = line_.size() - fields.tags.size();
   if (!is_in_parent_text_) {
     FF_ASSIGN_OR_RETURN(const std::string tags,
                         tag_restorer_.SelectTags(fields, KeepsInputReadGroups()));
-    if (tag_restorer_.HasLastTag(kPlaceholderTag)) return absl::OkStatus();
-    if (tag_restorer_.HasLastTag(kLoneReadTag)) tags_offset = RemoveMateFields(line_);
     line_ += tags;
   }
   if (!request_.read_group_id().empty()) SetReadGroupTag(tags_offset);
-  if (request_.format() != EncodingRequest::BAM) {
-    FF_RETURN_IF_ERROR(WriteToBgzf(output_, line_));
-    FF_RETURN_IF_ERROR(WriteToBgzf(output_, "\n"));
-  }
-  return ParsesRecords(request_) ? ConvertRecord() : absl::OkStatus();
+  if (is_bam) return WriteBamRecord();
+  line_ += '\n';
+  return WriteToBgzf(output_, line_);
 }
 
 void SamEncoder::AddHeaderLine(size_t parent_bytes) {
@@ -173,13 +134,10 @@ absl::Status SamEncoder::AddReadGroupLines() {
 absl::Status SamEncoder::FinishHeader() {
   if (!std::exchange(is_in_header_, false)) return absl::OkStatus();
   FF_RETURN_IF_ERROR(AddReadGroupLines());
-  const bool is_bam = request_.format() == EncodingRequest::BAM;
-  const bool writes_header = request_.is_first_task() && !request_.precedes_cram();
-  if (writes_header && !is_bam) FF_RETURN_IF_ERROR(WriteToBgzf(output_, header_text_));
-  if (!ParsesRecords(request_)) return absl::OkStatus();
-  if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(run_writer_->SetHeader(header_text_));
-  const bool needs_sequence_lengths = request_.precedes_cram() && run_writer_ == nullptr;
-  if (!request_.is_first_task() && !needs_sequence_lengths &&
+  if (request_.format() != EncodingRequest::BAM) {
+    return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
+  }
+  if (!request_.is_first_task() &&
       skipped_header_.size() + header_text_.size() > kMaxParsedHeaderBytes &&
       AddReferences(skipped_header_, references_) && AddReferences(header_text_, references_) &&
       !references_.empty()) {
@@ -187,7 +145,7 @@ absl::Status SamEncoder::FinishHeader() {
   }
   FF_RETURN_IF_ERROR(ParseWholeHeader());
   if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
-  if (writes_header && is_bam && bam_hdr_write(output_, header_.get()) != 0) {
+  if (request_.is_first_task() && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
   return absl::OkStatus();
@@ -224,8 +182,8 @@ absl::Status SamEncoder::CheckReferenceName(std::string_view name) {
   const std::string terminated_name(name);
   if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
-      "BAM, CRAM or --flagstat output needs an @SQ header line for the reference sequence "
-      "\"%s\", but the program wrote none; make it write its whole SAM header",
+      "BAM output needs an @SQ header line for the reference sequence \"%s\", but the program "
+      "wrote none; make it write its whole SAM header",
       terminated_name));
 }
 
@@ -236,7 +194,7 @@ int32_t SamEncoder::ReplaceReferenceName(std::string_view field, const char* pla
   return reference_id;
 }
 
-absl::Status SamEncoder::ConvertRecord() {
+absl::Status SamEncoder::WriteBamRecord() {
   std::array<int32_t, 2> reference_ids{};  // Of the placeholders.
   if (!references_.empty()) {
     FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
@@ -249,10 +207,7 @@ absl::Status SamEncoder::ConvertRecord() {
       if (!references_.empty() && *id >= 0) *id = reference_ids.at(*id);
     }
     if (run_writer_ != nullptr) return run_writer_->AddRecord(*record_);
-    statistics_.AddRecord(*record_);
-    if (request_.format() != EncodingRequest::BAM || bam_write1(output_, record_.get()) >= 0) {
-      return absl::OkStatus();
-    }
+    if (bam_write1(output_, record_.get()) >= 0) return absl::OkStatus();
   }
   // sam_parse1 has replaced the tab after the read name with NUL.
   return absl::InvalidArgumentError(absl::StrFormat(

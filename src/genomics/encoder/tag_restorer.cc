@@ -6,11 +6,28 @@
 
 #include <charconv>
 #include <set>
+#include <unordered_set>
 
 #include "genomics/alignments/tagged_reads.h"
 
 namespace flockfork {
 namespace {
+
+// An entry has a type if sequencers or barcode tools use the same name with another.
+bool DescribesAlignment(std::string_view tag) {
+  static const auto* const names = new std::unordered_set<std::string_view>{
+      // The SAM specification, samtools and Picard.
+      "AM", "AS", "BQ", "CC", "CG", "CM", "CP", "H0", "H1", "H2", "HI", "IH", "MC", "MD", "MQ",
+      "NH", "NM", "OA", "OC", "OP", "PG", "PQ", "SA", "SM:i", "TS:A", "UQ", "ZQ", "ct:Z", "ms:i",
+      "DI:i", "DS:i", "DT:Z", "do:Z", "dt:Z",
+      // bwa, bowtie2, hisat2 and STAR.
+      "X0:i", "X1:i", "XA", "XC:i", "XG:i", "XM:i", "XN:i", "XO:i", "XS", "XT:A", "pa:f", "YF:Z",
+      "YS:i", "YT:Z", "ZS:i", "Zs:Z", "jI:B", "jM:B", "nM:i", "uT:A",
+      // minimap2 and pbmm2.
+      "cg:Z", "cm:i", "cs:Z", "de:f", "dv:f", "nn:i", "rl:i", "s1:i", "s2:i", "tp:A", "ts:A",
+      "zd:i", "mc:f", "mg:f", "rm:i"};
+  return names->contains(tag.substr(0, 2)) || names->contains(tag.substr(0, 4));
+}
 
 bool DescribesBaseModifications(std::string_view name) {
   return name == "MM" || name == "ML" || name == "MN" || name == "Mm" || name == "Ml";
@@ -64,8 +81,7 @@ absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
   for (std::string_view tags = read->tags; !tags.empty();) {
     const std::string_view tag = TakeField(tags, '\t');
     const std::string name(tag.substr(0, 2));
-    if (DescribesAlignment(tag) || tag == kLoneReadTag ||
-        record.tags.find("\t" + name + ":") != std::string_view::npos ||
+    if (DescribesAlignment(tag) || record.tags.find("\t" + name + ":") != std::string_view::npos ||
         (name == "RG" && !keeps_read_group) ||
         (DescribesBaseModifications(name) && !has_all_bases)) {
       continue;

@@ -19,11 +19,6 @@ class TagRestorer {
   // order. Fails if the record's read cannot be identified.
   absl::StatusOr<std::string> SelectTags(const SamFields& record, bool keeps_read_group);
 
-  // Whether the read of the last call of SelectTags ends with `tag`.
-  bool HasLastTag(std::string_view tag) const {
-    return previous_read_ != nullptr && previous_read_->tags.ends_with(tag);
-  }
-
   // For a task whose output is not SAM. Fails if a read has a tag that SAM output would keep.
   absl::Status CheckHasNoTags() const;
 

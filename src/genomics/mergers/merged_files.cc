@@ -5,7 +5,6 @@
 #include <future>
 
 #include "genomics/mergers/alignment_mergers.h"
-#include "genomics/mergers/fastp_report_merger.h"
 #include "genomics/mergers/junction_merger.h"
 #include "genomics/mergers/kraken_report_merger.h"
 #include "genomics/mergers/star_count_mergers.h"
@@ -36,8 +35,6 @@ std::unique_ptr<FileMerger> CreateMerger(PlannedFile::Format format, const proto
       return std::make_unique<KrakenReportMerger>(plan.taxonomy());
     case PlannedFile::ALIGNMENT_SUMMARY:
       return std::make_unique<SummaryMerger>();
-    case PlannedFile::FASTP_REPORT:
-      return std::make_unique<FastpReportMerger>();
     default:
       return std::make_unique<ConcatenationMerger>();
   }
@@ -129,10 +126,6 @@ absl::StatusOr<std::string> MergedFiles::CommitFiles() {
     if (!has_shared_paths_) FF_RETURN_IF_ERROR(output.PrepareCommit());
   }
   for (auto& [path, output] : outputs_) {
-    if (options_.defer_rename && !output.IsStream()) {
-      FF_RETURN_IF_ERROR(StageOutput(output));
-      continue;
-    }
     if (has_shared_paths_) FF_RETURN_IF_ERROR(RenameEarlierFile(path));
     const fs::path real_path = ResolveOutputPath(path).value_or(path);
     const bool is_new = !output.IsStream() && access(real_path.c_str(), F_OK) != 0;
@@ -143,16 +136,6 @@ absl::StatusOr<std::string> MergedFiles::CommitFiles() {
   }
   outputs_.clear();  // A wrapper script can wait for the reader of a FIFO.
   return log_merger_ == nullptr ? "" : log_merger_->FinishFile();
-}
-
-absl::Status MergedFiles::StageOutput(OutputFile& output) const {
-  FF_ASSIGN_OR_RETURN(const PendingRename rename, output.StageCommit());
-  if (std::error_code error; has_shared_paths_ && is_regular_file(rename.path, error)) {
-    FF_ASSIGN_OR_RETURN(const PendingRename stale_rename, StageStaleName(rename.path));
-    options_.defer_rename(stale_rename);
-  }
-  options_.defer_rename(rename);
-  return absl::OkStatus();
 }
 
 void MergedFiles::KeepFiles() {

@@ -2,7 +2,6 @@
 
 #include <absl/synchronization/mutex.h>
 
-#include <functional>
 #include <map>
 #include <optional>
 
@@ -20,8 +19,6 @@ struct MergeOptions {
   std::vector<std::string> job_paths;  // The inputs and the other outputs.
   bool has_bam_input = false;
   bool has_read_groups = false;
-  // If set, CommitFiles leaves its renames to this function's owner.
-  std::function<void(const PendingRename&)> defer_rename;
 };
 
 std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
@@ -67,7 +64,6 @@ class MergedFiles {
   absl::StatusOr<size_t> FindFileIndex(const std::filesystem::path& task_path) const;
   absl::Status ClaimDestination(File& file);
   absl::Status OpenOutput(const File& file);
-  absl::Status StageOutput(OutputFile& output) const;
   absl::Status WriteTaskParts(const std::map<size_t, absl::StatusOr<std::string>>& parts_by_index);
   absl::Status WriteResult(const File& file, const absl::StatusOr<std::string>& result);
 

@@ -17,9 +17,7 @@ namespace flockfork {
 
 inline bool IsOption(std::string_view argument) { return argument.starts_with('-'); }
 
-inline bool ContainsInput(const std::string& argument) {
-  return MatchesGlob("*{+([0-9])}*", argument);
-}
+inline bool ContainsInput(const std::string& argument) { return MatchesGlob("*{[12]}*", argument); }
 
 // Returns how many leading `arguments` match `pattern`, or 0 if it does not match.
 size_t MatchLeadingArguments(const std::string& pattern, std::span<const std::string> arguments);

@@ -156,9 +156,6 @@ absl::StatusOr<ProcessPolicy> SelectProcessPolicy(const ProcessDescription& proc
     policy.input_policy = InputPolicy::kProvideRealFile;
     return policy;
   }
-  if (policy.input_policy == InputPolicy::kRefuse && !options.process_pattern.empty()) {
-    policy.input_policy = InputPolicy::kForkAtOpen;  // The user has selected this process.
-  }
   if (policy.input_policy != InputPolicy::kRefuse && options.fork_point != ForkPoint::kAuto) {
     policy.input_policy = options.fork_point == ForkPoint::kOpen ? InputPolicy::kForkAtOpen
                                                                  : InputPolicy::kForkAtRead;
@@ -190,13 +187,6 @@ bool DecompressesInput(const ProcessDescription& process, const std::string& pat
          (path.ends_with(".gz") ? !profile.ignores_gzip_suffix : path.ends_with(".bz2"));
 }
 
-ProfileOptions SelectFilterProfiles(ProfileOptions options) {
-  for (ProgramProfile& profile : options.profiles) {
-    profile.split_safe_commands = profile.split_safe_filters;
-  }
-  return options;
-}
-
 bool HasSplitSafeCommands(const ProcessDescription& process, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfile(process, options);
   // A script can have any name.
@@ -219,15 +209,14 @@ bool IsSplitSafeCommand(const ProcessDescription& process, const ProfileOptions&
 
 std::optional<std::string> DescribeRepeatedInput(const ProcessDescription& process) {
   const std::vector<std::string> items = SplitArgumentLists(process.arguments);
-  const auto item = std::ranges::find_if(items, [&items](const std::string& text) {
-    return MatchesGlob("{+([0-9])}", text) && std::ranges::count(items, text) > 1;
-  });
-  if (item == items.end()) return std::nullopt;
-  const bool is_only_input = *item == "{1}" && std::ranges::count(items, "{2}") == 0;
+  const int64_t first_count = std::ranges::count(items, "{1}");
+  const int64_t second_count = std::ranges::count(items, "{2}");
+  if (first_count <= 1 && second_count <= 1) return std::nullopt;
+  const char* first_placeholder = second_count == 0 ? "{}" : "{1}";
   return absl::StrFormat(
       "%s gets %s more than once, so each task would be combined only with itself; write the "
       "file's path where the program needs all of it",
-      process.command_name, is_only_input ? "{}" : *item);
+      process.command_name, first_count > 1 ? first_placeholder : "{2}");
 }
 
 std::string DescribeKnownDependence(const ProcessDescription& process,

@@ -48,10 +48,6 @@ bool MayLeadToFork(const ProcessDescription& process, const ProfileOptions& opti
 bool DecompressesInput(const ProcessDescription& process, const std::string& path,
                        const ProfileOptions& options);
 
-// Returns `options` for the programs within a filter: their split_safe_filters take the place of
-// their split_safe_commands.
-ProfileOptions SelectFilterProfiles(ProfileOptions options);
-
 // Returns whether a profile vouches for any command of the executable of `process`.
 bool HasSplitSafeCommands(const ProcessDescription& process, const ProfileOptions& options);
 

@@ -45,12 +45,12 @@ ProcessPolicy ReadPolicy(TableReader& reader, const std::string& name) {
 }
 
 std::vector<ConditionalRule> ReadRules(TableReader& reader, const std::string& name,
-                                       const std::string& key, bool has_globs = true) {
+                                       const std::string& key) {
   std::vector<ConditionalRule> rules;
   for (const std::string& label : ListKeysInFileOrder(reader.GetTable()[name][key])) {
     const std::string prefix = absl::StrCat(name, ".", key, ".", label, ".");
     ConditionalRule& rule = rules.emplace_back();
-    if (has_globs) ReadRequiredString(reader, prefix + "glob", rule.glob);
+    ReadRequiredString(reader, prefix + "glob", rule.glob);
     reader.ReadString(prefix + "unless_option", rule.exempting_option);
     ReadRequiredString(reader, prefix + "reason", rule.reason);
   }
@@ -64,7 +64,6 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   reader.ReadStrings(name + ".options", profile.options);
   reader.ReadStrings(name + ".required_options", profile.required_options);
   reader.ReadStrings(name + ".vouched_commands", profile.split_safe_commands);
-  reader.ReadStrings(name + ".vouched_filters", profile.split_safe_filters);
   reader.ReadStrings(name + ".read_limit_options", profile.read_limit_options);
   reader.ReadStrings(name + ".dependent_options", profile.dependent_options);
   reader.ReadString(name + ".parameter_file_option", profile.parameter_file_option);
@@ -82,7 +81,6 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   profile.refused_files = ReadRules(reader, name, "refused_files");
   profile.first_name_rules = ReadRules(reader, name, "first_name");
   profile.refused_headers = ReadRules(reader, name, "refused_headers");
-  profile.split_check_causes = ReadRules(reader, name, "split_check_causes", /*has_globs=*/false);
   return profile;
 }
 
@@ -91,7 +89,7 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
 absl::StatusOr<std::vector<ProgramProfile>> ParseProfiles(std::string_view text,
                                                           const std::string& path) {
   FF_ASSIGN_OR_RETURN(toml::table table, ParseToml(text, path));
-  TableReader reader(std::move(table), path, "docs/reference/profiles.md");
+  TableReader reader(std::move(table), path, "docs/profiles.md");
   std::vector<ProgramProfile> profiles;
   for (const std::string& name :
        ListKeysInFileOrder(toml::node_view<const toml::node>(reader.GetTable()))) {

@@ -1,4 +1,4 @@
-// Profiles in TOML. docs/reference/profiles.md describes the format.
+// Profiles in TOML. docs/profiles.md describes the format.
 #pragma once
 
 #include <string>

@@ -15,7 +15,7 @@ TEST(ProfileFileTest, NamesTheCauseOfAnError) {
   for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{
            {"", "p: the file has no profile"},
            {"[a", "p:1:3: "},
-           {"process = 'x'", "p:1: unknown key process; docs/reference/profiles.md"},
+           {"process = 'x'", "p:1: unknown key process; docs/profiles.md"},
            {"[a]", "a.process must be a non-empty string, but is missing"},
            {"[a]\nproces = 'x'", "p:2: unknown key a.proces"},
            {"[a]\nprocess = 'x'\ninput = 'read'", "p:3: a.input must be one of"},

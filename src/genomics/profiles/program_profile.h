@@ -29,8 +29,7 @@ struct ProgramProfile {
   // those that match one of `options`, match one of `split_safe_commands`.
   std::vector<std::string> options;
   std::vector<std::string> split_safe_commands;
-  std::vector<std::string> split_safe_filters;  // Likewise for a program within a filter.
-  std::vector<std::string> required_options;    // It vouches only if each of these is present.
+  std::vector<std::string> required_options;  // It vouches only if each of these is present.
   // If set, only this many leading operands can be references. A later sequence file holds reads.
   std::optional<size_t> reference_operand_count;
   std::vector<RefusedOption> refused_options;
@@ -39,8 +38,6 @@ struct ProgramProfile {
   std::vector<ConditionalRule> first_name_rules;
   // The globs match a record's header line without its first character.
   std::vector<ConditionalRule> refused_headers;
-  // What can fail the split check although the results are independent. These have no glob.
-  std::vector<ConditionalRule> split_check_causes;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
   // Other options whose dependence on the cuts a sample can miss.

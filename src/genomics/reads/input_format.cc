@@ -24,7 +24,7 @@ constexpr FormatSignature kSignatures[] = {
     {"PK\3\4", "a zip archive", "unzip"},
     {"ustar", "a tar archive", "tar -xf", 257},
     {"BAM\1", "BAM in a stream or not in BGZF", "samtools fastq"},
-    {"CRAM", "CRAM in a stream", "samtools fastq"},
+    {"CRAM", "CRAM", "samtools fastq"},
     {"@HD\tVN:", "SAM", "samtools fastq"},
     {"@SQ\tSN:", "SAM", "samtools fastq"},
     {"NCBI.sra", "an SRA archive", "fasterq-dump"},

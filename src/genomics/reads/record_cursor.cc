@@ -8,9 +8,26 @@
 #include "genomics/lanes/checked_file_reader.h"
 #include "genomics/reads/range_scanner.h"
 #include "genomics/reads/segment_reader.h"
-#include "job_files/job_file_owner.h"
 
 namespace flockfork {
+namespace {
+
+class SpoolFile {
+ public:
+  SpoolFile(JobFileClient client, proto::JobFileName name)
+      : client_(std::move(client)), name_(std::move(name)) {}
+
+  // The last owner can be a thread that must not wait for the daemon.
+  ~SpoolFile() {
+    std::thread([client = client_, name = name_] { client.RemoveFiles({&name, 1}); }).detach();
+  }
+
+ private:
+  const JobFileClient client_;
+  const proto::JobFileName name_;
+};
+
+}  // namespace
 
 absl::StatusOr<bool> RecordCursor::FindRecord() {
   while (index_ == range_.result.record_count()) {
@@ -69,12 +86,11 @@ absl::Status RecordCursor::GetRangeError() const {
 
 absl::Status RecordCursor::LoadRange() {
   constexpr size_t kMaxSummaryBytes = size_t{1} << 30;
-  if (range_.result.ends_lane() || range_.result.ends_collated_text()) {
+  if (range_.result.ends_lane()) {
     FinishSegment();
     chunks_.clear();
-    first_chunk_index_ = 0;
+    first_chunk_index_ = range_record_index_ = range_end_offset_ = index_ = 0;
   }
-  if (range_.result.ends_lane()) range_record_index_ = range_end_offset_ = index_ = 0;
   range_record_index_ += std::exchange(index_, 0);
   FF_ASSIGN_OR_RETURN(range_, take_range_());
   const proto::ScanResult& result = range_.result;
@@ -113,7 +129,7 @@ absl::Status RecordCursor::AppendChunks() {
       if (!chunks_.empty() && chunks_.back().extent.file().file_id() == name.file_id()) {
         chunk.spool_file = chunks_.back().spool_file;
       } else {
-        chunk.spool_file = std::make_shared<JobFileOwner>(storage_.GetLease().GetClient(), name);
+        chunk.spool_file = std::make_shared<SpoolFile>(storage_.GetLease().GetClient(), name);
       }
     }
     chunks_.push_back(std::move(chunk));
@@ -130,8 +146,6 @@ proto::ReadSegment RecordCursor::CreateSegment() const {
   proto::ReadSegment segment;
   *segment.mutable_location() = GetLane().GetLocation();
   segment.set_bam_mates(GetLane().GetBamMates());
-  if (range_.result.has_collated_text())
-    *segment.mutable_collated_text() = range_.result.collated_text();
   segment.set_is_gzip(range_.is_gzip);
   *segment.mutable_start() = checkpoint->position();
   segment.set_skipped_bytes(checkpoint->skipped_bytes());
@@ -166,10 +180,8 @@ void RecordCursor::FinishSegment() {
     records_.spool_files.push_back(chunks_[index].spool_file);
   }
   segment_->set_record_count(GetLaneRecordIndex() - segment_record_index_);
-  if (records_.lane_ranges.empty() || records_.lane_ranges.back().lane_index < range_.lane_index) {
-    records_.lane_ranges.push_back({range_.lane_index, GetLane().GetPath(), segment_record_index_});
-  }
-  records_.lane_ranges.back().record_count += segment_->record_count();
+  records_.lane_ranges.push_back(
+      {range_.lane_index, GetLane().GetPath(), segment_record_index_, segment_->record_count()});
   *records_.reads.add_segments() = *std::exchange(segment_, std::nullopt);
 }
 

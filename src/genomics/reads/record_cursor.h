@@ -43,9 +43,7 @@ class RecordCursor {
   }
 
   // Considers only the records since the last cut.
-  bool HasRecordsOfEarlierLane() const {
-    return !records_.lane_ranges.empty() && records_.lane_ranges[0].lane_index < range_.lane_index;
-  }
+  bool HasRecordsOfEarlierLane() const { return !records_.lane_ranges.empty(); }
 
   // Cuts before the record found, or at the end of the input.
   Records CutRecords();

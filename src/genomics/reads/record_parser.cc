@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
-#include "genomics/lanes/sam_header_line.h"
 #include "genomics/reads/input_format.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {

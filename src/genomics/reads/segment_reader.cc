@@ -1,7 +1,5 @@
 #include "genomics/reads/segment_reader.h"
 
-#include <algorithm>
-
 #include "genomics/lanes/checked_file_reader.h"
 #include "genomics/lanes/lane_reader.h"
 #include "genomics/reads/range_decoder.h"
@@ -91,9 +89,6 @@ class SegmentChunks {
       chunk = {{text->data(), DecompressGzipMember(chunk.bytes, *text).value_or(0)}, text};
     }
     if (VerifyChunk(index, chunk).ok()) return chunk;
-    if (access_.losses != nullptr) {
-      access_.losses->missing_file_ids.insert(segment_.spooled_chunks(index).file().file_id());
-    }
     return absl::DataLossError(absl::StrFormat("the job's copy of %s on host %s is corrupt",
                                                segment_.location().name(),
                                                segment_.spooled_chunks(index).file().host()));
@@ -171,15 +166,6 @@ absl::StatusOr<std::string> ReadTaskText(const proto::TaskReads& reads, const St
   }
   text += reads.literal_text();
   return text;
-}
-
-bool HasLostCollatedText(const proto::TaskReads& reads, const JobFileLosses& losses) {
-  return std::ranges::any_of(reads.segments(), [&losses](const proto::ReadSegment& segment) {
-    if (!segment.has_collated_text()) return false;
-    const proto::JobFileName& file = segment.spooled_chunks(0).file();
-    return losses.unreachable_hosts.contains(file.host()) ||
-           losses.missing_file_ids.contains(file.file_id());
-  });
 }
 
 absl::StatusOr<std::string> ReadFirstTemplateName(const proto::ReadSegment& segment,

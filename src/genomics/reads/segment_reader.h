@@ -15,9 +15,6 @@ using LaneOpener = std::function<std::unique_ptr<LaneFile>(const proto::Location
 absl::StatusOr<std::string> ReadTaskText(const proto::TaskReads& reads, const StorageAccess& access,
                                          const LaneOpener& open_lane);
 
-// Returns whether `losses`, from ReadTaskText, include a file that the job can collate again.
-bool HasLostCollatedText(const proto::TaskReads& reads, const JobFileLosses& losses);
-
 absl::StatusOr<std::string> ReadFirstTemplateName(const proto::ReadSegment& segment,
                                                   const StorageAccess& access,
                                                   const LaneOpener& open_lane);

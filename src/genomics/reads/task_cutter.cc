@@ -25,7 +25,7 @@ class LockstepCutter : public TaskCutter {
     for (const LaneFiles& lanes : lanes_by_input_) {
       cursors_.push_back(std::make_unique<RecordCursor>(
           lanes, storage_, open_lane_,
-          [this, index = cursors_.size()] { return TakeRange(index); }));
+          [this, index = cursors_.size()] { return schedulers_[index].TakeRange(stop_token_); }));
       has_mate_lanes_ |= lanes_by_input_.size() > 1 && lanes.size() > 1;
     }
   }
@@ -40,9 +40,8 @@ class LockstepCutter : public TaskCutter {
   absl::StatusOr<std::string> ReadText(const InputTask& task, size_t input_index) const override {
     proto::TaskInput input;
     FF_RETURN_IF_ERROR(ParseTaskPayload(task.payload.JoinParts(), input));
-    const proto::TaskReads& reads = input.reads(static_cast<int>(input_index));
-    if (options_.collated_lanes != nullptr) return options_.collated_lanes->ReadText(reads);
-    return ReadTaskText(reads, storage_.GetAccess(), open_lane_);
+    return ReadTaskText(input.reads(static_cast<int>(input_index)), storage_.GetAccess(),
+                        open_lane_);
   }
 
   absl::StatusOr<InputTask> CutTask(const std::stop_token& stop_token) override {
@@ -72,26 +71,12 @@ class LockstepCutter : public TaskCutter {
   };
 
   void StartSchedulers() {
-    for (const std::string& glob : options_.name_globs) globs_.add_name_globs(glob);
-    for (const std::string& glob : options_.header_globs) globs_.add_header_globs(glob);
+    proto::ScanRequest globs;
+    for (const std::string& glob : options_.name_globs) globs.add_name_globs(glob);
+    for (const std::string& glob : options_.header_globs) globs.add_header_globs(glob);
     for (const LaneFiles& lanes : lanes_by_input_) {
-      schedulers_.emplace_back(lanes, storage_, options_.scan_sizes, globs_, pool_);
+      schedulers_.emplace_back(lanes, storage_, options_.scan_sizes, globs, pool_);
     }
-  }
-
-  // The only range that a scheduler finds in a collated lane is empty, and ends that lane.
-  absl::StatusOr<ScannedRange> TakeRange(size_t input_index) {
-    std::optional<ScannedRange>& next_range = next_ranges_[input_index];
-    if (!next_range.has_value()) {
-      FF_ASSIGN_OR_RETURN(next_range, schedulers_[input_index].TakeRange(stop_token_));
-    }
-    if (options_.collated_lanes != nullptr) {
-      FF_ASSIGN_OR_RETURN(auto range,
-                          options_.collated_lanes->TakeRange(input_index, next_range->lane_index,
-                                                             globs_, stop_token_));
-      if (range.has_value()) return *std::move(range);
-    }
-    return *std::exchange(next_range, std::nullopt);
   }
 
   absl::StatusOr<InputTask> ScanTask() {
@@ -103,9 +88,7 @@ class LockstepCutter : public TaskCutter {
     }
     FF_RETURN_IF_ERROR(ScanUntilCut(selector, task));
     FF_ASSIGN_OR_RETURN(const bool has_record, cursors_[0]->FindRecord());
-    for (size_t index = 1; index < cursors_.size(); ++index) {
-      FF_RETURN_IF_ERROR(FindMate(index, has_record));
-    }
+    if (cursors_.size() > 1) FF_RETURN_IF_ERROR(FindMate(has_record));
 
     proto::TaskInput input;
     const auto owner = std::make_shared<PayloadOwner>();
@@ -130,8 +113,7 @@ class LockstepCutter : public TaskCutter {
   absl::Status ScanUntilCut(CutSelector& selector, InputTask& task) {
     RecordCursor& first_cursor = *cursors_.front();
     for (;; ++record_index_) {
-      const bool needs_checks =
-          std::ranges::any_of(cursors_, [](const auto& cursor) { return NeedsChecks(*cursor); });
+      const bool needs_checks = NeedsChecks(first_cursor) || NeedsChecks(*cursors_.back());
       if (needs_checks) {
         if (has_mate_lanes_ || options_.requires_read_names) FF_RETURN_IF_ERROR(CheckNextNames());
         FF_ASSIGN_OR_RETURN(const bool has_record, first_cursor.FindRecord());
@@ -171,34 +153,29 @@ class LockstepCutter : public TaskCutter {
     }
     if (!has_mate_lanes_ || !starts_lane) return absl::OkStatus();
     FF_ASSIGN_OR_RETURN(const std::string name, cursors_[0]->ReadTemplateName());
-    for (size_t index = 1; index < cursors_.size(); ++index) {
-      FF_ASSIGN_OR_RETURN(const std::string mate_name, cursors_[index]->ReadTemplateName());
-      if (mate_name_check_.AddPair(name, mate_name)) continue;
-      return cursors_[index]->MakeRecordError(
-          absl::StrFormat("the read %s would be the mate of %s; list the lanes of both --input "
-                          "options in the same order",
-                          absl::CHexEscape(mate_name), absl::CHexEscape(name)));
-    }
-    return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(const std::string mate_name, cursors_[1]->ReadTemplateName());
+    if (mate_name_check_.AddPair(name, mate_name)) return absl::OkStatus();
+    return cursors_[1]->MakeRecordError(
+        absl::StrFormat("the read %s would be the mate of %s; list the lanes of both --input "
+                        "options in the same order",
+                        absl::CHexEscape(mate_name), absl::CHexEscape(name)));
   }
 
   absl::Status CheckRecordBodies() {
     FF_RETURN_IF_ERROR(cursors_[0]->CheckRecordBody());
-    for (size_t index = 1; index < cursors_.size(); ++index) {
-      FF_RETURN_IF_ERROR(FindMate(index, /*is_expected=*/true));
-      FF_RETURN_IF_ERROR(cursors_[index]->CheckRecordBody());
-    }
-    return absl::OkStatus();
+    if (cursors_.size() == 1) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(FindMate(/*is_expected=*/true));
+    return cursors_[1]->CheckRecordBody();
   }
 
   // `is_expected` tells whether the first input has record record_index_.
-  absl::Status FindMate(size_t input_index, bool is_expected) {
-    FF_ASSIGN_OR_RETURN(const bool has_mate, cursors_[input_index]->FindRecord());
+  absl::Status FindMate(bool is_expected) {
+    FF_ASSIGN_OR_RETURN(const bool has_mate, cursors_[1]->FindRecord());
     if (has_mate == is_expected) return absl::OkStatus();
     return absl::DataLossError(
         absl::StrFormat("%s: record %d: the mate is missing, because %s ends after %d records",
-                        JoinPaths(has_mate ? input_index : 0), record_index_ + 1,
-                        JoinPaths(has_mate ? 0 : input_index), record_index_));
+                        JoinPaths(has_mate ? 1 : 0), record_index_ + 1, JoinPaths(has_mate ? 0 : 1),
+                        record_index_));
   }
 
   std::string JoinPaths(size_t input_index) const {
@@ -211,8 +188,6 @@ class LockstepCutter : public TaskCutter {
   const LaneOpener open_lane_;
   const CutOptions options_;
   ScanPool pool_;
-  proto::ScanRequest globs_;
-  std::vector<std::optional<ScannedRange>> next_ranges_{lanes_by_input_.size()};
   std::deque<ScanScheduler> schedulers_;
   std::vector<std::unique_ptr<RecordCursor>> cursors_;
   std::stop_token stop_token_;
@@ -237,7 +212,7 @@ std::string DescribeRecords(std::span<const LaneRange> lane_ranges) {
 std::unique_ptr<TaskCutter> TaskCutter::Create(std::vector<LaneFiles> lanes_by_input,
                                                JobStorage& storage, LaneOpener open_lane,
                                                CutOptions options) {
-  FF_CHECK(!lanes_by_input.empty());
+  FF_CHECK(lanes_by_input.size() == 1 || lanes_by_input.size() == 2);
   return std::make_unique<LockstepCutter>(std::move(lanes_by_input), storage, std::move(open_lane),
                                           std::move(options));
 }

@@ -40,20 +40,6 @@ struct InputTask {
 // Returns text such as "records 1 to 64 of r1.fq.gz".
 std::string DescribeRecords(std::span<const LaneRange> lane_ranges);
 
-// Supplies the reads of the lanes that the pool collates. The LaneFile of such a lane is empty.
-class CollatedLanes {
- public:
-  virtual ~CollatedLanes() = default;
-
-  // Returns the ranges of a lane in order, and then std::nullopt. Other lanes have none.
-  virtual absl::StatusOr<std::optional<ScannedRange>> TakeRange(
-      size_t input_index, size_t lane_index, const proto::ScanRequest& globs,
-      const std::stop_token& stop_token) = 0;
-
-  // Works as ReadTaskText, also for the segments of these lanes.
-  virtual absl::StatusOr<std::string> ReadText(proto::TaskReads reads) = 0;
-};
-
 struct CutOptions {
   // Makes tasks end only where the batches of `bwa mem -K batch_base_count` end, unless it is 0.
   uint64_t batch_base_count = 0;
@@ -67,11 +53,10 @@ struct CutOptions {
   std::vector<std::string> name_globs;
   std::vector<std::string> header_globs;
   ScanSizes scan_sizes;
-  CollatedLanes* collated_lanes = nullptr;
 };
 
-// Cuts one or more parallel inputs into tasks, with bounded memory. The cuts depend only on the
-// records and on the options. Not thread-safe.
+// Cuts one input or two mates into tasks, with bounded memory. The cuts depend only on the records
+// and on the options. Not thread-safe.
 class TaskCutter {
  public:
   // `lanes_by_input` is from OpenInputLanes. Reading starts with the first task.

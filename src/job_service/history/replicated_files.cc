@@ -11,6 +11,7 @@ namespace {
 using Stub = proto::ReplicatedFiles::Stub;
 using Replica = proto::ReplicatedFile::Replica;
 
+constexpr int kFileReplicaCount = 2;
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kDeleteTimeout = 1s;
 constexpr Duration kHostDownTimeout = 5s;
@@ -31,13 +32,6 @@ bool HasReplica(const proto::ReplicatedFile& file, const std::string& host_name)
 }
 
 }  // namespace
-
-absl::StatusOr<size_t> CountFileReplicas(EtcdClient& etcd, const std::string& host_name) {
-  FF_ASSIGN_OR_RETURN(const auto files, ReadAllRecords<proto::ReplicatedFile>(
-                                            etcd, kReplicatedFilePrefix, GetEtcdDeadline()));
-  return std::ranges::count_if(files,
-                               [&](const auto& file) { return HasReplica(file, host_name); });
-}
 
 absl::StatusOr<etcd::Operation> ReplicatedFiles::WriteFile(const std::string& name,
                                                            const std::string& content) const {

@@ -9,11 +9,6 @@
 
 namespace flockfork {
 
-inline constexpr int kFileReplicaCount = 2;
-
-// Returns the number of files that list a replica on `host_name`.
-absl::StatusOr<size_t> CountFileReplicas(EtcdClient& etcd, const std::string& host_name);
-
 // Small immutable files on the disks of two hosts: the history, and specs with credentials. A file
 // exists for as long as etcd lists it. Thread-safe.
 class ReplicatedFiles {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "base/thread_start.h"
 #include "job_service/records/job_fork.h"
 #include "rpc/status.h"
@@ -78,7 +76,6 @@ void JobHost::RunController(ControllerSession& session, int64_t revision) const 
     proto::ControllerOrder order;
     *order.mutable_record() = *record;
     FF_ASSIGN_OR_RETURN(*order.mutable_spec(), std::move(spec));
-    order.mutable_spec()->clear_startup_files();
     FF_ASSIGN_OR_RETURN(const auto process,
                         ControllerProcess::Start(options_.guest_socket_path, order));
     session.ServeProcess(*process);
@@ -127,9 +124,7 @@ absl::Status JobHost::RunPoolDuties(const std::stop_token& stop_token) {
   if (has_jobs) scheduler_.WakeScheduler();
   absl::Status status =
       ReplicatedFiles(context_).RepairFiles(down_times_, Clock::now(), stop_token);
-  HistoryLimits limits;
-  limits.max_age = std::max(limits.max_age, options_.max_fork_age);
-  status.Update(JobHistory(context_, limits).CompactRecords(GetUnixMicroseconds(), stop_token));
+  status.Update(JobHistory(context_).CompactRecords(GetUnixMicroseconds(), stop_token));
   return status;
 }
 

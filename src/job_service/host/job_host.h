@@ -13,8 +13,6 @@ struct JobHostOptions {
   std::string guest_socket_path;
   // A controller would outlive the allocation, so such a host runs none.
   bool requires_slurm_allocation = false;
-  // If this exceeds HistoryLimits::max_age, final jobs are kept as long as their forks.
-  Duration max_fork_age{};
 };
 
 // A daemon's part in the pool's jobs. Its threads are detached, so it must never be destroyed once
@@ -30,10 +28,6 @@ class JobHost final : public proto::JobHosts::Service {
 
   // Serves an attached job's `map` until it ends.
   absl::Status ServeSubmitter(int socket_fd, const proto::JobRecord& record);
-
-  // Sets `secret_file` if the spec is one. An attached job has an empty spec.
-  absl::StatusOr<proto::JobSpec> ReadSpec(const proto::JobRecord& record,
-                                          proto::ReplicatedFile& secret_file) const;
 
   // The janitor's work: wakes the scheduler, repairs files and compacts the history. Only one
   // thread may call it at a time.
@@ -55,6 +49,8 @@ class JobHost final : public proto::JobHosts::Service {
   // The session is listed for as long as the result exists. Returns null if `key` is in use.
   std::shared_ptr<ControllerSession> OpenSession(const SessionKey& key);
   void RunController(ControllerSession& session, int64_t revision) const;
+  absl::StatusOr<proto::JobSpec> ReadSpec(const proto::JobRecord& record,
+                                          proto::ReplicatedFile& secret_file) const;
 
   const HostContext context_;
   const JobHostOptions options_;

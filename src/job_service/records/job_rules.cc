@@ -32,8 +32,8 @@ void FailAttempt(StoredJob& job, const std::string& reason, int64_t now_unix_us)
   record.set_failed_attempt_count(record.failed_attempt_count() + 1);
   if (record.failed_attempt_count() < kMaxControllerAttempts) return;
   if (record.has_ending_state()) {
-    SetFailureReason(record,
-                     absl::StrCat(record.summary().failure_reason(), kFailedCleanupReason, reason));
+    SetFailureReason(record, absl::StrCat(record.summary().failure_reason(),
+                                          "; its partial output can remain: ", reason));
     return FinalizeJob(job, record.ending_state(), now_unix_us);
   }
   record.clear_failed_attempt_count();

@@ -1,4 +1,4 @@
-// The keys of jobs in etcd. docs/internals/stored-formats.md describes them.
+// The keys of jobs in etcd. docs/stored-formats.md describes them.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <optional>
 #include <set>
 
 #include "cluster/placement/placement.h"
@@ -54,8 +53,7 @@ class JobScheduler::Pass {
 
   struct User {
     uint64_t core_count = 0;
-    std::optional<int> min_started_priority;
-    std::vector<int> waiting_priorities;  // Of the controllers without clones.
+    size_t waiting_count = 0;  // Controllers without clones.
     std::deque<Entry*> queue;
     std::set<size_t> blocked_demands;
     Entry* first_blocked_entry = nullptr;
@@ -87,14 +85,11 @@ class JobScheduler::Pass {
   void CountController(const Entry& entry, const std::string& host_name) {
     const proto::JobRecord& record = entry.job.record;
     ++controller_counts_[host_name];
-    if (record.has_ending_state()) return;
+    if (!entry.job.IsDetached() || record.has_ending_state()) return;
     User& user = users_[entry.owner_uid];
-    const int priority = record.summary().priority();
-    user.min_started_priority = std::min(user.min_started_priority.value_or(priority), priority);
-    if (!entry.job.IsDetached()) return;
     user.core_count += CountRequestedCores(record);
     if (entry.job.has_controller && record.has_clones()) return;
-    user.waiting_priorities.push_back(priority);
+    ++user.waiting_count;
     HostList hosts = ListFreeHosts(record, pool_.usage);
     hosts.resize(std::min<size_t>(hosts.size(), record.demand().clone_count()));
     for (const proto::HostRecord* host : hosts) {
@@ -170,36 +165,16 @@ class JobScheduler::Pass {
         return entry->job.record.summary().priority();
       });
     }
-    std::vector<User*> users;
-    users.reserve(users_.size());
-    for (auto& [uid, user] : users_) users.push_back(&user);
     while (true) {
-      std::erase_if(users, [](const User* user) { return user->queue.empty(); });
-      if (users.empty()) return;
-      AdmitNextJob(*std::ranges::min(users, {}, [](const User* user) {
-        return std::tie(user->core_count, user->queue.front()->job.GetJobId());
-      }));
+      std::erase_if(users_, [](const auto& item) {
+        return item.second.queue.empty() || item.second.waiting_count >= kMaxWaitingControllers;
+      });
+      if (users_.empty()) return;
+      AdmitNextJob(std::ranges::min_element(users_, {}, [](const auto& item) {
+                     return std::tie(item.second.core_count,
+                                     item.second.queue.front()->job.GetJobId());
+                   })->second);
     }
-  }
-
-  // Returns those that precede `entry` in the queue of forks.
-  static size_t CountWaitingControllers(const User& user, const Entry& entry) {
-    return std::ranges::count_if(user.waiting_priorities, [&](int priority) {
-      return priority >= entry.job.record.summary().priority();
-    });
-  }
-
-  // An estimate, since the queue of forks decides. The cores of an attached job are unknown here.
-  bool MayPreempt(const User& user, const Entry& entry) const {
-    const int priority = entry.job.record.summary().priority();
-    if (user.min_started_priority.value_or(priority) < priority) return true;
-    const bool has_waiting_controller = CountWaitingControllers(user, entry) > 0;
-    return std::ranges::any_of(users_, [&](const auto& item) {
-      const User& other = item.second;
-      return &other != &user && other.min_started_priority.has_value() &&
-             (!has_waiting_controller ||
-              other.core_count > user.core_count + 2 * CountRequestedCores(entry.job.record));
-    });
   }
 
   void AdmitNextJob(User& user) {
@@ -207,19 +182,16 @@ class JobScheduler::Pass {
     user.queue.pop_front();
     if (user.blocked_demands.contains(entry.demand_hash)) return;
     const proto::JobRecord& record = entry.job.record;
-    if (CountWaitingControllers(user, entry) >= kMaxWaitingControllers) return user.queue.clear();
     const bool has_usable_host = !ListUsableHosts(record).empty();
     // The fork of a job that no idle host could hold fails, and names the cause.
-    const bool can_start =
-        has_usable_host && (!ListFreeHosts(record, pool_.usage).empty() ||
-                            ListFreeHosts(record, {}).empty() || MayPreempt(user, entry));
+    const bool can_start = has_usable_host && (!ListFreeHosts(record, pool_.usage).empty() ||
+                                               ListFreeHosts(record, {}).empty());
     if (!can_start) {
       user.blocked_demands.insert(entry.demand_hash);
       if (has_usable_host && user.first_blocked_entry == nullptr) user.first_blocked_entry = &entry;
     }
     // Queued forks and smaller jobs could take all room for ever. The queue of forks prevents that.
-    if (user.first_blocked_entry != nullptr &&
-        CountWaitingControllers(user, *user.first_blocked_entry) == 0 &&
+    if (user.first_blocked_entry != nullptr && user.waiting_count == 0 &&
         (can_start || pool_.has_queued_forks)) {
       StartController(*user.first_blocked_entry);
     }
@@ -247,19 +219,6 @@ void JobScheduler::SetController(const std::string& job_id, bool has_controller,
   if (item == jobs_.end()) return;
   item->second.job.has_controller = has_controller;
   item->second.change_time = now;
-}
-
-JobCounts JobScheduler::CountJobs(int64_t now_unix_us) const {
-  JobCounts counts;
-  for (const auto& [job_id, entry] : jobs_) {
-    const proto::JobSummary& summary = entry.job.record.summary();
-    if (summary.state() != proto::JobSummary::QUEUED) continue;
-    ++counts.queued_count;
-    counts.longest_wait_us =
-        std::max(counts.longest_wait_us, now_unix_us - summary.submitted_unix_us());
-  }
-  counts.running_count = jobs_.size() - counts.queued_count;
-  return counts;
 }
 
 bool JobScheduler::HasJobWithoutController() const {

@@ -7,7 +7,6 @@
 #include "job_service/records/host_call.h"
 #include "job_service/records/job_fork.h"
 #include "job_service/records/job_store.h"
-#include "metrics/metrics.h"
 
 namespace flockfork {
 namespace {
@@ -22,12 +21,6 @@ constexpr size_t kStandbyCount = 2;
 constexpr Duration kIdleTimeout = 2s;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProbeTimeout = 400ms;
-
-void ExportJobCounts(const JobCounts& counts) {
-  GetMetrics().queued_jobs.Set(static_cast<double>(counts.queued_count));
-  GetMetrics().running_jobs.Set(static_cast<double>(counts.running_count));
-  GetMetrics().longest_job_wait_seconds.Set(static_cast<double>(counts.longest_wait_us) / 1e6);
-}
 
 }  // namespace
 
@@ -92,7 +85,6 @@ absl::Status SchedulerDriver::UpdateRole() {
 void SchedulerDriver::DropRole() {
   watch_.reset();
   scheduler_ = {};
-  ExportJobCounts({});
   const absl::MutexLock lock(&mutex_);
   watch_updates_.clear();
 }
@@ -135,7 +127,6 @@ absl::Status SchedulerDriver::ScheduleJobs() {
   };
   if (scheduler_.HasJobs() && Clock::now() >= standby_wake_time_) {
     standby_wake_time_ = Clock::now() + kStandbyWakeInterval;
-    ExportJobCounts(scheduler_.CountJobs(GetUnixMicroseconds()));
     FF_RETURN_IF_ERROR(start_thread({}, [this] { return WakeStandbys(); }));
   }
   if (Clock::now() < next_poll_time_ || !scheduler_.HasJobWithoutController()) {

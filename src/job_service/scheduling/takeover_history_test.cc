@@ -51,7 +51,7 @@ class TakeoverHistory {
       ASSERT_TRUE(state == JobSummary::SUCCEEDED ||
                   (state == JobSummary::KILLED && job.is_killed) ||
                   (state == JobSummary::FAILED && job.crash_count >= kMaxControllerAttempts));
-      ASSERT_TRUE(job.staging_files.empty()) << job.stored.record.summary().failure_reason();
+      ASSERT_TRUE(job.staging_files.empty());
     }
   }
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "genomics/lanes/sam_header_line.h"
+#include "genomics/reads/sam_header_line.h"
 #include "map/checks/output_comparison.h"
 
 namespace flockfork {

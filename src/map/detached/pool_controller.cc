@@ -18,9 +18,7 @@
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
 #include "storage/destination.h"
-#include "storage/s3_output.h"
 #include "storage/shared_path.h"
-#include "storage/side_files.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -67,7 +65,6 @@ absl::StatusOr<bool> TakeOverOutput(JobRecorder& recorder, const StorageAccess& 
 // Returns whether the output is published. Otherwise it is deleted.
 absl::StatusOr<bool> FenceOutput(const proto::JobRecord& record, JobRecorder& recorder,
                                  const StorageAccess& access) {
-  if (record.artifacts().is_published()) return true;
   // An attached job does not wait for its record before it commits.
   const bool may_commit = record.artifacts().is_committing() || !record.summary().is_detached();
   if (may_commit) {
@@ -80,22 +77,6 @@ absl::StatusOr<bool> FenceOutput(const proto::JobRecord& record, JobRecorder& re
   FF_RETURN_IF_ERROR(AbortDestination(*destination, access));
   // Only the abort fences an upload.
   return may_commit && destination->has_s3_upload() ? TakeOverOutput(recorder, access) : false;
-}
-
-proto::StagedFiles ParseStagedFiles(const proto::JobRecord& record) {
-  proto::StagedFiles files;
-  files.ParseFromString(record.artifacts().staged_files());
-  return files;
-}
-
-// Does the steps that follow the publication of the output.
-void CompleteCommit(const proto::JobRecord& record, JobRecorder& recorder,
-                    const StorageAccess& access) {
-  recorder.RecordPublication();
-  const absl::Status status =
-      PublishStagedFiles(ParseStagedFiles(record), access, /*is_repeated=*/true);
-  if (!status.ok()) recorder.ExitForRetry(status);
-  AbortDestination(recorder.GetDestination().value_or(proto::Destination()), access).IgnoreError();
 }
 
 int FinishPublishedJob(JobRecorder& recorder) {
@@ -118,10 +99,7 @@ int EndAttachedJob(const proto::JobRecord& record, JobRecorder& recorder) {
     }
     const absl::StatusOr<bool> is_published = FenceOutput(record, recorder, {});
     if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
-    if (*is_published) {
-      CompleteCommit(record, recorder, {});
-      return FinishPublishedJob(recorder);
-    }
+    if (*is_published) return FinishPublishedJob(recorder);
   }
   if (state != JobSummary::UNKNOWN) DeleteTemporaryFiles(record.artifacts());
   recorder.FinishJob(state, record.summary().failure_reason());
@@ -156,7 +134,6 @@ absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
   FF_ASSIGN_OR_RETURN(MapOptions options,
                       parse_options({spec.arguments().begin(), spec.arguments().end()}));
   FF_RETURN_IF_ERROR(CheckDirectories(order, options));
-  options.filter_plan.ParseFromString(spec.filter_plan());
   proto::StorageCredentials credentials;
   credentials.ParseFromString(spec.storage_credentials());
   options.credentials = std::make_shared<CredentialSource>(credentials);
@@ -177,20 +154,10 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   const proto::JobRecord& record = order.record();
   JobRecorder& recorder = *options.recorder;
   const StorageAccess access{options.credentials->GetCredentials()};
-  for (const std::string& url : record.artifacts().unrecorded_upload_urls()) {
-    AbortEmptyUploads(url, access).IgnoreError();
-  }
   const absl::StatusOr<bool> is_published = FenceOutput(record, recorder, access);
   if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
-  if (*is_published) {
-    CompleteCommit(record, recorder, access);
-  } else if (const auto status = DiscardStagedFiles(ParseStagedFiles(record), access);
-             !status.ok()) {
-    recorder.ExitForRetry(status);
-  }
   DeleteEarlierFiles(order);
   if (*is_published) return FinishPublishedJob(recorder);
-  recorder.ClearArtifacts();
   if (record.has_ending_state()) {
     const std::string& reason = record.summary().failure_reason();
     FinishFailedJob(options, JobProgress(),

@@ -6,10 +6,7 @@
 
 #include "genomics/lanes/lane_paths.h"
 #include "map/detached/shared_paths.h"
-#include "map/detached/url_identity.h"
-#include "map/filters/filter_plan.h"
 #include "map/job/direct_access.h"
-#include "map/job/file_options.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/record/store_outage.h"
@@ -25,7 +22,7 @@ std::string MakeAbsolute(const std::string& name) {
 }
 
 std::string NormalizeName(const std::string& name) {
-  return IsUrl(name) ? RemoveUrlSignature(name)
+  return IsUrl(name) ? RedactUrl(name)
                      : std::filesystem::path(MakeAbsolute(name)).lexically_normal().string();
 }
 
@@ -61,8 +58,8 @@ absl::Status CheckFiles(const DetachedSubmission& submission, const MapOptions& 
       return MakeErrnoError("cannot open input %s", name);
     }
   }
-  for (const std::string& name : ListOutputPaths(options)) {
-    if (IsUrl(name)) continue;
+  for (const std::string& name : {options.output_path, options.report_path}) {
+    if (name.empty() || IsUrl(name)) continue;
     // A probe file would stay if this host were lost.
     FF_ASSIGN_OR_RETURN(const std::filesystem::path path, ResolveOutputPath(name));
     if (access(path.parent_path().c_str(), W_OK) != 0)
@@ -90,16 +87,11 @@ absl::StatusOr<proto::JobSpec> MakeSpec(const DetachedSubmission& submission,
   const mode_t mask = umask(S_IRWXG | S_IRWXO);
   umask(mask);
   spec.set_umask(mask);
-  spec.set_filter_plan(options.filter_plan.SerializeAsString());
   std::vector<std::string> arguments = ListPathArguments(options, MakeAbsolute);
-  const auto add_file_option = [&](const FileOption& option) {
-    const std::string& name = options.*option.path;
-    if (name.empty()) return;
-    arguments.push_back(absl::StrCat(option.name, "=", MakeAbsolute(name)));
-    names.push_back(name);
-  };
-  std::ranges::for_each(kSideOutputOptions, add_file_option);
-  std::ranges::for_each(kReferenceOptions, add_file_option);
+  if (!options.report_path.empty()) {
+    arguments.push_back("--report=" + MakeAbsolute(options.report_path));
+    names.push_back(options.report_path);
+  }
   spec.mutable_arguments()->Add(arguments.begin(), arguments.end());
   spec.mutable_arguments()->Add(submission.arguments.begin(), submission.arguments.end());
 
@@ -146,8 +138,7 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
         "--detach`");
   }
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program, options));
-  const std::vector<std::string> merged_paths =
-      ListMergedPaths(options, AddFilterFiles(options.filter_plan, program).merge_plan());
+  const std::vector<std::string> merged_paths = ListMergedPaths(options, program.merge_plan());
   for (const std::string& path : merged_paths) {
     FF_RETURN_IF_ERROR(CheckDirectAccess({.output_path = path},
                                          AdminClient({submission.admin_socket_path}),

@@ -1,10 +1,8 @@
 #include "map/job/command_job_io.h"
 
-#include "genomics/duplicates/duplicate_metrics.h"
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
 #include "map/checks/independence_check.h"
-#include "map/filters/filter_plan.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
@@ -18,8 +16,6 @@ namespace {
 
 // A clone's running tasks and the next ones, of 12 million bases each.
 constexpr uint64_t kRunningBasesPerClone = 100'000'000;
-// No consumer can stall a sort, so its queue can be long enough for hosts with dozens of cores.
-constexpr uint64_t kSortedRunningBasesPerClone = 500'000'000;
 constexpr uint64_t kUnwrittenBytesPerClone = uint64_t{64} << 20;
 constexpr uint64_t kRetainedBytesPerClone = uint64_t{2} << 30;
 
@@ -45,8 +41,6 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
       collection_(std::move(destinations.collection)),
       is_report_stream_(destinations.is_report_stream) {
   if (options_.is_sorted) encoding_.EnableSort();
-  if (!options_.flagstat_path.empty()) encoding_.EnableFlagCounts();
-  if (options_.marks_duplicates) encoding_.EnableDuplicateMarking();
 }
 
 absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
@@ -54,8 +48,6 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
   queue_.SetStorage(std::make_unique<JobStorage>(
       options_.data_path, options_.credentials,
       JobFileClient(guest::GetLocalSocketPath(), options_.recorder->GetFileToken())));
-  if (IsCramPath(options_.output_path))
-    encoding_.EnableCram(cram_output_.emplace(options_, queue_));
   if (options_.recorder->IsDetached()) {
     queue_.EnableResultLogs(options_.recorder->GetEpoch() > 1 ? ListLiveHostNames(client_)
                                                               : std::vector<std::string>());
@@ -70,7 +62,6 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
   RecordTime(&JobTimeline::fork_point);
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
-  filters_ = SelectTaskFilters(options_.filter_plan, program_);
   FF_RETURN_IF_ERROR(StartMerge());
   FF_RETURN_IF_ERROR(ConfigureTasks());
   return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident()};
@@ -86,35 +77,28 @@ absl::Status CommandJobIo::StartMerge() {
     encoding_.EnableBamInput(bam_inputs.read_group_lines, options.collects_files);
   }
   options.has_read_groups = !options_.read_group_values.empty();
-  if (options_.recorder->IsDetached()) {  // No wrapper script reads them before the commit.
-    options.defer_rename = std::bind_front(&SideFiles::AddRename, &side_files_);
-  }
   if (HasTaskFiles()) queue_.EnableFileCollection(options.collects_files);
   encoding_.SetReadExtraction(GetReadExtraction(program_.merge_plan()));
   const std::string parent_output = MergedFiles::RestoreHeader(program_);
-  // With an output filter, each task's output starts with the filtered form of that text.
-  FF_RETURN_IF_ERROR(encoding_.SetParentOutput(filters_.filters_output() ? "" : parent_output));
-  if (encoding_.IsEnabled() || filters_.filters_output()) {
+  FF_RETURN_IF_ERROR(encoding_.SetParentOutput(parent_output));
+  if (encoding_.IsEnabled()) {
     proto::StoredBytes bytes = EncodeBytes(parent_output, /*should_compress=*/true);
     std::optional<JobFile> file;
     MoveToJobFile(bytes, queue_.GetStorage().GetLease().GetClient(), file);
     queue_.UpdateSettings([&](proto::JobSettings& job) { *job.mutable_parent_output() = bytes; });
   }
-  return merged_files_.StartMerge(AddFilterFiles(options_.filter_plan, program_),
-                                  std::move(options));
+  return merged_files_.StartMerge(program_, std::move(options));
 }
 
 absl::Status CommandJobIo::ConfigureTasks() {
-  output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
-                                    std::bind_front(&CommandJobIo::ConsumeTask, this));
-  input_.ConfigureCuts(program_, /*cuts_at_lane_ends=*/encoding_.HasSeveralReadGroups(),
-                       *output_driver_);
+  input_.ConfigureCuts(program_, /*cuts_at_lane_ends=*/encoding_.HasSeveralReadGroups());
   // A job keeps its last clone, whose host the job that writes its input may need.
-  if (options_.is_sorted && input_.GetBamInputs().collated_lanes.empty() &&
-      std::ranges::any_of(ListLanePaths(options_), IsStreamInput)) {
+  if (options_.is_sorted && std::ranges::any_of(ListLanePaths(options_), IsStreamInput)) {
     FF_RETURN_IF_ERROR(input_.GetCutter().PeekTask(0, {}).status());
   }
   queue_.SetProgram(*parent_, program_.batch_base_count());
+  output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
+                                    std::bind_front(&CommandJobIo::ConsumeTask, this));
   return absl::OkStatus();
 }
 
@@ -124,11 +108,8 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
   OutputOptions options{
       .is_sorted = options_.is_sorted,
       .clone_count = clone_count,
-      .max_running_cost = clone_count * std::max(options_.is_sorted ? kSortedRunningBasesPerClone
-                                                                    : kRunningBasesPerClone,
-                                                 batch_cost),
+      .max_running_cost = clone_count * std::max(kRunningBasesPerClone, batch_cost),
       .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost)};
-  if (options_.marks_duplicates) options.optical_distance = options_.optical_distance;
   // With parts, a task can run again until the job ends. A stream's reads would have to stay, and
   // the task's merged files would come from another run than its output.
   const bool needs_sequential_writes =
@@ -146,29 +127,24 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
 }
 
 absl::Status CommandJobIo::RunSamples() {
-  FF_ASSIGN_OR_RETURN(split_check_, RunSplitCheck(program_, filters_, options_.header_line_count,
+  FF_ASSIGN_OR_RETURN(split_check_, RunSplitCheck(program_, options_.header_line_count,
                                                   input_.GetCutter(), queue_));
   RecordTime(&JobTimeline::split_check_end);
   return absl::OkStatus();
 }
 
 absl::Status CommandJobIo::SubmitTasks() {
-  // A stream cannot start over if a repeated task aligns its reads differently. For duplicates,
-  // even the order of its records matters.
-  const bool may_vary = options_.marks_duplicates || program_.is_nondeterministic() ||
-                        split_check_.has_varying_records ||
-                        !ListUnvouchedFilters(options_.filter_plan).empty() ||
+  // A stream cannot start over if a repeated task aligns its reads differently.
+  const bool may_vary = program_.is_nondeterministic() || split_check_.has_varying_records ||
                         (options_.allow_split_dependence && !program_.is_split_safe());
   if (options_.is_sorted && may_vary && output_->GetStream() != nullptr) {
     FF_RETURN_IF_ERROR(output_->GetStream()->StartSpool());
   }
-  if (cram_output_.has_value()) FF_RETURN_IF_ERROR(cram_output_->PrepareAlignTasks());
   input_.StartTasks(split_check_.relates_equal_names);
   for (bool is_last = false; !is_last;) {
     FF_ASSIGN_OR_RETURN(InputTask task, input_.CutTask());
     if (!task.is_last) has_several_tasks_ = true;
     encoding_.AddRequest(task);
-    AddFilters(filters_, task.payload);
     TaskRecord record{.first_record_index = task.first_record_index,
                       .record_count = task.record_count,
                       .lane_ranges = std::move(task.lane_ranges),
@@ -247,34 +223,23 @@ absl::Status CommandJobIo::CompleteOutput() {
 
 // Replaces no file until all are complete and durable.
 absl::Status CommandJobIo::RenameFiles() {
-  const StorageAccess access = queue_.GetStorage().GetAccess();
-  if (!options_.report_path.empty() && !is_report_stream_) {
-    FF_RETURN_IF_ERROR(
-        side_files_.StageContent(options_.report_path, state_.ReadValue(FormatJobReport), access));
-  }
-  if (!options_.duplicate_metrics_path.empty()) {
-    const std::string metrics = FormatDuplicateMetrics(
-        output_driver_.load()->SumDuplicateCounts(),
-        std::filesystem::path(options_.output_path).filename(), options_.optical_distance);
-    FF_RETURN_IF_ERROR(side_files_.StageContent(options_.duplicate_metrics_path, metrics, access));
-  }
-  if (!options_.flagstat_path.empty()) {
-    FF_RETURN_IF_ERROR(
-        side_files_.StageContent(options_.flagstat_path, encoding_.FormatFlagCounts(), access));
+  // The output's commit must be a detached job's last step.
+  if (IsUrl(options_.report_path) ||
+      (!options_.report_path.empty() && options_.recorder->IsDetached())) {
+    FF_RETURN_IF_ERROR(WriteWholeOutput(options_.report_path, state_.ReadValue(FormatJobReport),
+                                        queue_.GetStorage().GetAccess()));
+  } else if (!options_.report_path.empty() && !is_report_stream_) {
+    FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
+    FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
+    FF_RETURN_IF_ERROR(report_->PrepareCommit());
   }
   FF_RETURN_IF_ERROR(collection_->CommitFiles());
-  const proto::StagedFiles staged_files = side_files_.GetStagedFiles();
   options_.recorder->RecordCommit(state_.ReadValue(CountWrittenReads),
-                                  state_.ReadValue(ComputeJobUsage).cpu_us, staged_files);
+                                  state_.ReadValue(ComputeJobUsage).cpu_us);
   merged_files_.KeepFiles();
-  FF_RETURN_IF_ERROR(output_->CommitOutput(index_, queue_.GetStorage().GetLease().GetClient()));
-  FF_RETURN_IF_ERROR(PublishStagedFiles(staged_files, access));
-  if (options_.recorder->IsDetached()) {
-    options_.recorder->RecordPublication();
-    output_->DiscardOutput();  // Only its staging directory remains.
-  }
+  FF_RETURN_IF_ERROR(output_->CommitOutput(index_));
   queue_.GetStorage().GetLease().DeleteAllFiles();
-  return absl::OkStatus();
+  return report_.has_value() ? report_->Commit() : absl::OkStatus();
 }
 
 absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
@@ -282,8 +247,7 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   options_.recorder->RecordFailure(UseOptionNames(error));
   if (OutputDriver* const driver = output_driver_) driver->StopOutput();
   output_->DiscardOutput();
-  DiscardStagedFiles(side_files_.GetStagedFiles(), {options_.credentials->GetCredentials()})
-      .IgnoreError();
+  if (report_.has_value()) report_->Discard();
   collection_->DiscardFiles();
   merged_files_.DiscardFiles();
   // The fork would end with the queue, but until then its snapshot holds the program's segments.

@@ -6,11 +6,9 @@
 #include "genomics/mergers/merged_files.h"
 #include "map/checks/split_check.h"
 #include "map/collection/collection_directory.h"
-#include "map/job/cram_output.h"
 #include "map/job/job_input.h"
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
-#include "storage/side_files.h"
 
 namespace flockfork {
 
@@ -95,9 +93,8 @@ class CommandJobIo final : public JobIo {
 
   const std::unique_ptr<OutputSink> output_;
   OutputIndex index_;
-  SideFiles side_files_;
+  std::optional<OutputFile> report_;
   OutputEncoding encoding_;
-  std::optional<CramOutput> cram_output_;
   const std::shared_ptr<CollectionDirectory> collection_;
   const bool is_report_stream_;
   MergedFiles merged_files_;
@@ -105,7 +102,6 @@ class CommandJobIo final : public JobIo {
 
   std::shared_ptr<JobParent> parent_;
   proto::ProgramDescription program_;
-  proto::TaskFilters filters_;
   JobInput input_{options_, queue_};
   SplitCheckResult split_check_;
   std::atomic<bool> has_several_tasks_ = false;

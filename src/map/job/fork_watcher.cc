@@ -22,21 +22,15 @@ bool HasLostAllHosts(const proto::ForkDetails& fork) {
          std::none_of(fork.members().begin() + 1, fork.members().end(), is_placed);
 }
 
-std::string DescribeWait(const proto::ForkDetails& fork) {
-  if (!HasLostAllHosts(fork)) return "";
-  return std::ranges::any_of(fork.members(), &proto::MemberRecord::is_suspended)
-             ? "waiting for hosts, because other forks have preempted its clones"
-             : "waiting for hosts to replace the lost ones";
-}
-
 void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) {
   const proto::ForkRecord& record = fork.record();
   if (!progress.timeline.fork_end) progress.timeline.fork_end = Clock::now();
-  progress.fork = {.queued_duration = std::chrono::microseconds(record.admitted_unix_us() -
-                                                                record.created_unix_us()),
-                   .start_latency = std::chrono::microseconds(record.start_us()),
-                   .clone_count = record.clone_hosts_size(),
-                   .wait_reason = DescribeWait(fork)};
+  progress.fork = {
+      .queued_duration =
+          std::chrono::microseconds(record.admitted_unix_us() - record.created_unix_us()),
+      .start_latency = std::chrono::microseconds(record.start_us()),
+      .clone_count = record.clone_hosts_size(),
+      .wait_reason = HasLostAllHosts(fork) ? "waiting for hosts to replace the lost ones" : ""};
 }
 
 }  // namespace

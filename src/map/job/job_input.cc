@@ -1,10 +1,6 @@
 #include "map/job/job_input.h"
 
-#include <filesystem>
-
-#include "map/job/collation_driver.h"
 #include "proto/map_task.pb.h"
-#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -16,13 +12,6 @@ absl::StatusOr<proto::ScanResult> ParseScanResult(const ReceivedTask& task) {
   return absl::InternalError("the result of a scan is malformed");
 }
 
-// htslib must not get a URL, which it would download.
-std::string SelectInputReference(const MapOptions& options) {
-  const std::string& path =
-      options.input_reference_path.empty() ? options.reference_path : options.input_reference_path;
-  return path.empty() || IsUrl(path) ? "" : std::filesystem::absolute(path);
-}
-
 }  // namespace
 
 absl::Status JobInput::OpenLanes() {
@@ -30,23 +19,17 @@ absl::Status JobInput::OpenLanes() {
   // does not need this host's disk.
   queue_.GetStorage().GetLease().LockLocalFiles().IgnoreError();
   FF_ASSIGN_OR_RETURN(lanes_by_input_, OpenInputLanes(options_.input_values, queue_.GetStorage()));
-  FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_, queue_.GetStorage(),
-                                                   SelectInputReference(options_)));
+  FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_));
   return absl::OkStatus();
 }
 
-void JobInput::ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends,
-                             OutputDriver& output_driver) {
+void JobInput::ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends) {
   CutOptions options{.batch_base_count = program.batch_base_count(),
                      .cuts_at_lane_ends = cuts_at_lane_ends,
                      .adds_blank_lines = program.merge_plan().repeats_last_fasta_line()};
   if (!options_.allow_split_dependence) {
     options.requires_read_names = program.merge_plan().needs_read_names();
     header_check_.emplace(program).AddGlobs(options);
-  }
-  if (!bam_inputs_.collated_lanes.empty()) {
-    options.collated_lanes =
-        new CollationDriver(bam_inputs_, lanes_by_input_.size(), queue_, output_driver);
   }
   cut_options_ = options;
   cutter_ = TaskCutter::Create(std::move(lanes_by_input_), queue_.GetStorage(), OpenSequentialLane,

@@ -8,8 +8,6 @@
 
 namespace flockfork {
 
-class OutputDriver;
-
 // The reads of a job. Call the functions in this order.
 class JobInput {
  public:
@@ -20,8 +18,7 @@ class JobInput {
   const BamInputs& GetBamInputs() const { return bam_inputs_; }
 
   // `program` must outlive this object.
-  void ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends,
-                     OutputDriver& output_driver);
+  void ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends);
   TaskCutter& GetCutter() { return *cutter_; }
 
   // From here on the clones scan. `relates_equal_names` is the result of the split check.

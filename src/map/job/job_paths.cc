@@ -6,7 +6,6 @@
 
 #include "base/status.h"
 #include "genomics/lanes/lane_paths.h"
-#include "map/job/file_options.h"
 #include "output/output_path.h"
 #include "storage/destination.h"
 #include "storage/url.h"
@@ -26,8 +25,7 @@ std::vector<std::string> ListReplacedPaths(const std::string& path) {
 }
 
 absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths,
-                                   const std::vector<std::string>& paths,
-                                   const std::string& message) {
+                                   const std::vector<std::string>& paths, const char* message) {
   for (const std::string& path : paths) {
     if (IsUrl(path) ? std::ranges::count(written_paths, path) > 0
                     : std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
@@ -35,23 +33,6 @@ absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths
     }
   }
   return absl::OkStatus();
-}
-
-std::vector<std::string> ListReadPaths(const MapOptions& options) {
-  std::vector<std::string> paths = ListLanePaths(options);
-  std::ranges::move(ListOptionPaths(options, kReferenceOptions), std::back_inserter(paths));
-  return paths;
-}
-
-absl::Status CheckSideOutputPath(const MapOptions& options, const FileOption& option) {
-  const std::vector<std::string> paths = ListReplacedPaths(options.*option.path);
-  const std::string message = absl::StrCat(option.name, " would overwrite the ");
-  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(paths, ListReadPaths(options), message + "input "));
-  for (const FileOption* other = kSideOutputOptions; other != &option; ++other) {
-    FF_RETURN_IF_ERROR(CheckPathsAreDistinct(paths, ListReplacedPaths(options.*other->path),
-                                             absl::StrCat(message, "file of ", other->name, " ")));
-  }
-  return CheckPathsAreDistinct(paths, ListReplacedPaths(options.output_path), message + "output ");
 }
 
 }  // namespace
@@ -65,17 +46,9 @@ std::vector<std::string> ListLanePaths(const MapOptions& options) {
   return lane_paths;
 }
 
-std::vector<std::string> ListOutputPaths(const MapOptions& options) {
-  std::vector<std::string> paths = ListOptionPaths(options, kSideOutputOptions);
-  paths.insert(paths.begin(), options.output_path);
-  return paths;
-}
-
 std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
-  std::vector<std::string> paths;
-  for (const std::string& path : ListOutputPaths(options)) {
-    std::ranges::move(ListReplacedPaths(path), std::back_inserter(paths));
-  }
+  std::vector<std::string> paths = ListReplacedPaths(options.output_path);
+  std::ranges::move(ListReplacedPaths(options.report_path), std::back_inserter(paths));
   return paths;
 }
 
@@ -90,11 +63,10 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
           name.substr(0, scheme_end)));
     }
   }
-  std::ranges::move(ListOptionPaths(options, kReferenceOptions), std::back_inserter(names));
-  for (const std::string& name : ListOutputPaths(options)) {
+  for (const std::string& name : {options.output_path, options.report_path}) {
     if (IsHttpUrl(name)) {
-      return absl::InvalidArgumentError(
-          "--output, reports and metrics must be paths or s3:// URLs, not " + RedactUrl(name));
+      return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
+                                        RedactUrl(name));
     }
     names.push_back(name);
   }
@@ -102,11 +74,15 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
 }
 
 absl::Status CheckReportPath(const MapOptions& options) {
-  return CheckSideOutputPath(options, kSideOutputOptions[0]);
+  const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, ListLanePaths(options),
+                                           "--report would overwrite the input "));
+  return CheckPathsAreDistinct(reports, ListReplacedPaths(options.output_path),
+                               "--report would overwrite the output ");
 }
 
 absl::Status CheckJobPaths(const MapOptions& options) {
-  const std::vector<std::string> inputs = ListReadPaths(options);
+  const std::vector<std::string> inputs = ListLanePaths(options);
   for (const std::string& path : inputs) {
     // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
     if (!IsUrl(path) && access(path.c_str(), F_OK) != 0) {
@@ -115,13 +91,9 @@ absl::Status CheckJobPaths(const MapOptions& options) {
   }
   const std::vector<std::string> outputs = ListReplacedPaths(options.output_path);
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(outputs, inputs, "--output would overwrite the input "));
-  for (const FileOption& option : kSideOutputOptions) {
-    FF_RETURN_IF_ERROR(CheckSideOutputPath(options, option));
-    if (!IsUrl(options.*option.path)) continue;
-    FF_RETURN_IF_ERROR(
-        ProbeDestination(options.*option.path, {options.credentials->GetCredentials()}).status());
-  }
-  return absl::OkStatus();
+  FF_RETURN_IF_ERROR(CheckReportPath(options));
+  if (!IsUrl(options.report_path)) return absl::OkStatus();
+  return ProbeDestination(options.report_path, {options.credentials->GetCredentials()}).status();
 }
 
 }  // namespace flockfork

@@ -10,10 +10,8 @@ namespace flockfork {
 // Returns the files of all inputs, with /dev/stdin for "-". A URL keeps its secrets.
 std::vector<std::string> ListLanePaths(const MapOptions& options);
 
-// Returns the values of --output and of the options for side outputs.
-std::vector<std::string> ListOutputPaths(const MapOptions& options);
-
-// Returns the paths that the job writes or deletes for those, with /dev/stdout for "-".
+// Returns the paths that the job writes or deletes for its output and its report, with /dev/stdout
+// for "-".
 std::vector<std::string> ListWrittenPaths(const MapOptions& options);
 
 // Returns the value for options.credentials.
@@ -22,8 +20,8 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
 // Fails if the report would overwrite another file of the job.
 absl::Status CheckReportPath(const MapOptions& options);
 
-// Fails if an input or a reference is missing, if the output or a side output would overwrite a
-// file of the job, or if the URL of a side output cannot be written.
+// Fails if an input file is missing, if the output or the report would overwrite a file of the job,
+// or if the report's URL cannot be written.
 absl::Status CheckJobPaths(const MapOptions& options);
 
 }  // namespace flockfork

@@ -57,20 +57,10 @@ map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
   map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
                                           queue_address};
   // A standby could not save a job that loses its queue with the parent's host.
-  parameters.attributes.flags |=
-      FF_FORK_ELASTIC | FF_FORK_NO_STANDBY | guest_protocol::kPreemptible;
-  if (const int priority = options.recorder->GetPriority(); priority != 0) {
-    parameters.attributes.flags |=
-        priority < 0 ? guest_protocol::kLowPriority : guest_protocol::kHighPriority;
-  }
+  parameters.attributes.flags |= FF_FORK_ELASTIC | FF_FORK_NO_STANDBY;
   const std::string output_name = std::filesystem::path(options.output_path).filename();
   output_name.copy(parameters.label.data(), parameters.label.size() - 1);
   return {parameters, options.clone_hosts};
-}
-
-bool ConvertsToCram(TaskClass task_class, const proto::JobSettings& settings) {
-  return settings.has_cram() &&
-         task_class.kind == (settings.cram().is_sorted() ? TaskKind::kMerge : TaskKind::kAlign);
 }
 
 }  // namespace
@@ -177,7 +167,6 @@ void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   if (task.task_class.kind == TaskKind::kAlign) {
     *copy.settings.mutable_parent_output() = settings_.parent_output();
   }
-  if (ConvertsToCram(task.task_class, settings_)) *copy.settings.mutable_cram() = settings_.cram();
   driver_.RunOnWorker(std::move(on_finish),
                       std::bind_front(&JobQueue::SendPayload, this, handle_, std::move(copy)));
 }
@@ -219,9 +208,6 @@ void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallbac
   }
   driver_.HandleEvent([&](JobController& controller) {
     if (controller.GetQueue().IsClosed()) return;
-    if (!task.settings.result_key().empty() && ConvertsToCram(task_class, settings_)) {
-      task.settings.mutable_result_key()->append(settings_.cram().digest());
-    }
     if (auto entry = recovered_results_.extract(task.settings.result_key())) {
       const int64_t unix_us = entry.mapped().unix_us;
       ReceivedTask result{
@@ -287,13 +273,7 @@ absl::Status JobQueue::ReceiveTasks() {
         entry = pending_tasks_.extract(*task_id);
       }
     });
-    if (entry.empty()) continue;
-    if (result > 0) {
-      state_.UpdateValue([&](JobProgress& progress) {
-        progress.totals_by_kind[entry.mapped().task_class.kind].AddRun(task.run);
-      });
-    }
-    entry.mapped().on_finish(std::move(task));
+    if (!entry.empty()) entry.mapped().on_finish(std::move(task));
   }
   UpdateCondition([this] { has_received_end_ = true; });
   return absl::OkStatus();

@@ -1,15 +1,13 @@
 #include "map/job/job_report.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 
-#include "base/text_file.h"
 #include "client/job_states.h"
 #include "map/job/job_paths.h"
 #include "storage/destination.h"
-#include "storage/side_files.h"
-#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -53,25 +51,6 @@ nlohmann::ordered_json DescribeTimes(const JobProgress& progress) {
   return times;
 }
 
-nlohmann::ordered_json DescribeTaskKinds(const JobProgress& progress) {
-  constexpr std::array kKindNames = {"generic", "align", "scan",    "partition",
-                                     "merge",   "write", "decision"};
-  auto kinds = nlohmann::ordered_json::object();
-  for (const auto& [kind, totals] : progress.totals_by_kind) {
-    kinds[kKindNames.at(static_cast<size_t>(kind))] = {
-        {"task_count", totals.task_count},
-        {"execution_seconds", static_cast<double>(totals.execution_us) / 1e6},
-        {"start_seconds", GetElapsedSeconds(progress.timeline, totals.first_start_unix_us)},
-        {"end_seconds", GetElapsedSeconds(progress.timeline, totals.last_end_unix_us)}};
-  }
-  return kinds;
-}
-
-// ru_maxrss survives fork and exec, so a detached job's controller would report its daemon's peak.
-uint64_t ReadPeakResidentKib() {
-  return ParseNumber(FindField(ReadTextFile("/proc/self/status").value_or(""), "VmHWM"));
-}
-
 }  // namespace
 
 uint64_t CountWrittenReads(const JobProgress& progress) {
@@ -97,6 +76,8 @@ ff_process_usage ComputeJobUsage(const JobProgress& progress) {
 
 std::string FormatJobReport(const JobProgress& progress) {
   const ff_process_usage job_usage = ComputeJobUsage(progress);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
   nlohmann::ordered_json report = {
       {"version", kReportVersion},
       {"job_id", progress.job_id},
@@ -110,9 +91,8 @@ std::string FormatJobReport(const JobProgress& progress) {
       {"repeated_task_count", CountRepeatedTasks(progress)},
       {"cpu_seconds", static_cast<double>(job_usage.cpu_us) / 1e6},
       {"peak_clone_memory_bytes", job_usage.clone_peak_memory_bytes},
-      {"peak_resident_kib", ReadPeakResidentKib()},
-      {"elapsed_seconds", DescribeTimes(progress)},
-      {"task_kinds", DescribeTaskKinds(progress)}};
+      {"peak_resident_kib", usage.ru_maxrss},
+      {"elapsed_seconds", DescribeTimes(progress)}};
   if (progress.sort.range_count > 0) {
     report["sort"] = {{"range_count", progress.sort.range_count},
                       {"recomputed_task_count", progress.sort.recomputed_task_count}};
@@ -154,11 +134,8 @@ void FinishFailedJob(const MapOptions& options, const JobProgress& progress,
                                            {"cpu_seconds", static_cast<double>(cpu_us) / 1e6}};
     const std::string text =
         report.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
-    const StorageAccess access{options.credentials->GetCredentials()};
-    if (SideFiles files; files.StageContent(options.report_path, text + "\n", access).ok()) {
-      recorder.RecordStagedFiles(files.GetStagedFiles());
-      PublishStagedFiles(files.GetStagedFiles(), access).IgnoreError();
-    }
+    WriteWholeOutput(options.report_path, text + "\n", {options.credentials->GetCredentials()})
+        .IgnoreError();
   }
   recorder.RecordUsage(CountWrittenReads(progress), cpu_us);
   recorder.FinishJob(state, reason);

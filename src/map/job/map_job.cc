@@ -11,7 +11,6 @@
 
 #include "client/job_states.h"
 #include "map/job/command_job_io.h"
-#include "map/job/file_options.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
@@ -30,8 +29,8 @@ constexpr int kSignalExitStatusBase = 128;
 // How long the last messages can delay the exit after a signal.
 constexpr Duration kMessageTimeout = 3s;
 
-// Returns whether `path` is a stream. The reader of a FIFO may open it only later.
-absl::StatusOr<bool> ProbeSideOutput(const std::string& path) {
+// Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
+absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
   if (path.empty() || IsUrl(path)) return false;
   if (std::error_code error; std::filesystem::is_fifo(path, error)) return true;
   FF_ASSIGN_OR_RETURN(const OutputFile file, OutputFile::Create(path));
@@ -144,12 +143,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));
   }
   absl::Cleanup discard_collection = [&collection] { collection->DiscardFiles(); };
-  // These files are written last, when an error would discard all of the job's work.
-  bool is_report_stream = false;
-  for (const FileOption& option : kSideOutputOptions) {
-    FF_ASSIGN_OR_RETURN(const bool is_stream, ProbeSideOutput(options.*option.path));
-    if (option.path == &MapOptions::report_path) is_report_stream = is_stream;
-  }
+  FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
   auto output = std::make_unique<OutputSink>(
       options.output_path,
       DestinationOptions{options.recorder->GetEpoch(), /*has_index=*/options.is_sorted},

@@ -9,7 +9,6 @@
 #include "client/admin_client.h"
 #include "map/parent/job_parent.h"
 #include "map/record/job_recorder.h"
-#include "proto/filter.pb.h"
 #include "storage/credential_source.h"
 #include "storage/data_path.h"
 
@@ -26,16 +25,6 @@ struct MapOptions {
   bool assumes_independence = false;
   bool allow_split_dependence = false;
   bool is_sorted = false;
-  bool marks_duplicates = false;
-  uint32_t optical_distance = 100;  // In pixels.
-  // These are empty if their options are not given.
-  std::string reference_path;
-  std::string input_reference_path;
-  std::string duplicate_metrics_path;
-  std::string flagstat_path;
-  std::string input_filter;  // A shell command.
-  std::string output_filter;
-  proto::FilterPlan filter_plan;  // The result of PlanFilters for those two.
   ff_fork_options fork_options{.min_clone_count = 1, .max_attempts = 3, .timeout_ms = 5000};
   ff_fork_attributes fork_attributes{};
   std::string clone_hosts;

@@ -3,14 +3,12 @@
 #include <iostream>
 
 #include "base/parallel.h"
-#include "genomics/duplicates/duplicate_metrics.h"
 #include "job_output/stored_bytes.h"
 
 namespace flockfork {
 namespace {
 
-constexpr Duration kProbeInterval = 500ms;
-constexpr size_t kMaxConcurrentProbeCount = 256;
+constexpr Duration kProbeInterval = 2s;
 constexpr Duration kHostCheckTimeout = 1500ms;
 constexpr Duration kReadRetryInterval = 100ms;
 
@@ -75,56 +73,18 @@ absl::StatusOr<OutputIndex> OutputDriver::WaitForOutput() {
   return assembler_.FinishIndex();
 }
 
-proto::DuplicateCounts OutputDriver::SumDuplicateCounts() {
-  const absl::MutexLock lock(&mutex_);
-  proto::DuplicateCounts total;
-  for (const auto* counts : controller_.ListDuplicateCounts()) AddDuplicateCounts(*counts, total);
-  return total;
-}
-
 void OutputDriver::StopOutput() {
   HandleEvent([this] { controller_.StopOutput(absl::CancelledError()); });
-}
-
-LaneCollator::Context OutputDriver::AttachInputStage(InputStage& stage) {
-  const absl::MutexLock lock(&mutex_);
-  input_stage_ = &stage;
-  controller_.SetLossHandler(std::bind_front(&InputStage::ApplyLoss, &stage));
-  const auto run_task = [this](const proto::TaskInput& input, SummaryCallback on_finish) {
-    queue_.SubmitTask({TaskKind::kScan, /*is_urgent=*/true}, SerializeInput(input),
-                      MakeTaskCallback("a task that collates --input", std::move(on_finish)));
-  };
-  return {*this, controller_.GetLossTracker(),
-          std::bind_front(&OutputController::ReportFailure, &controller_), run_task,
-          max_clone_count_};
-}
-
-absl::Status OutputDriver::WaitForInputStage(const std::stop_token& stop_token,
-                                             const std::function<bool()>& predicate) {
-  const absl::MutexLock lock(&mutex_);
-  const bool is_ready = changed_.WaitUntil(mutex_, TimePoint::max(), stop_token, [&] {
-    return !controller_.GetError().ok() || predicate();
-  });
-  return is_ready ? controller_.GetError() : absl::CancelledError("reading was cancelled");
-}
-
-absl::Status OutputDriver::ReadOrReportLoss(const FileReader& read_files) {
-  SummaryCallback on_failure;
-  HandleEvent([&] { on_failure = controller_.StartProbe(); });
-  FF_ASSIGN_OR_RETURN(const SharedSummary report, TryRead(read_files));
-  if (report != nullptr) HandleEvent([&] { on_failure(report); });
-  return absl::OkStatus();
 }
 
 void OutputDriver::HandleEvent(const std::function<void()>& handle_event) {
   const absl::MutexLock lock(&mutex_);
   handle_event();
-  if (input_stage_ != nullptr) input_stage_->HandleChange();
   changed_.NotifyAll();
-  if (!is_sorted_) return;
+  if (controller_.GetRangeCount() == 0) return;
   state_.UpdateValue([this](JobProgress& progress) {
-    progress.is_sorted = true;
-    progress.sort = controller_.GetSortProgress();
+    progress.sort = {controller_.GetRangeCount(), controller_.GetAppendedRangeCount(),
+                     controller_.GetRecomputedTaskCount()};
   });
 }
 
@@ -188,13 +148,13 @@ absl::Status OutputDriver::HandleFullDisk(const proto::TaskSummary& report) {
   return absl::OkStatus();
 }
 
-// Nothing reads sorted runs before the last alignment task has finished, and a task stops at its
-// first unreachable hosts. So all hosts are probed at once, which finds a lost rack in one timeout.
+// Nothing reads sorted runs before the last alignment task has finished. Those of a lost host
+// should be computed again by then.
 void OutputDriver::ProbeHosts() {
   while (true) {
     std::this_thread::sleep_for(kProbeInterval);
     absl::ReleasableMutexLock lock(&mutex_);
-    if (controller_.IsComplete() || !controller_.GetError().ok()) return;
+    if (controller_.GetRangeCount() > 0) return;
     const SummaryCallback on_failure = controller_.StartProbe();
     std::vector<proto::JobFileExtent> extents;
     for (const auto& [host, file] : last_run_files_) {
@@ -203,17 +163,12 @@ void OutputDriver::ProbeHosts() {
     }
     lock.Release();
     std::string bytes(extents.size(), '\0');
-    const SharedSummary report = TryRead([&](JobFileReadOptions options) {
-                                   options.thread_count = kMaxConcurrentProbeCount;
+    const SharedSummary report = TryRead([&](const JobFileReadOptions& options) {
                                    return client_.ReadExtents(extents, bytes, options);
                                  }).value_or(nullptr);
     if (report == nullptr) continue;
     HandleEvent([&] {
-      const proto::TaskSummary::Failure& failure = report->failure();
-      for (const auto& host : failure.unreachable_hosts()) last_run_files_.erase(host);
-      std::erase_if(last_run_files_, [&](const auto& entry) {
-        return std::ranges::count(failure.lost_file_ids(), entry.second.file_id()) > 0;
-      });
+      for (const auto& host : report->failure().unreachable_hosts()) last_run_files_.erase(host);
       on_failure(report);
     });
   }
@@ -252,23 +207,9 @@ void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallba
         "disks of the clones' hosts and the links between them\n",
         is_sorted_ ? "sorted runs" : "outputs", ++max_silent_loss_count_);
   }
-  if (input_stage_ == nullptr) {
-    return SubmitAlignTask(task_index, is_repeat, payloads_[task_index], std::move(on_finish));
-  }
-  input_stage_->ResolvePayload(payloads_[task_index], [=, this](TaskPayload payload) {
-    SubmitAlignTask(task_index, is_repeat, std::move(payload),
-                    [on_finish, on_failure = controller_.StartProbe()](SharedSummary summary) {
-                      if (summary->has_failure()) on_failure(summary);
-                      on_finish(std::move(summary));
-                    });
-  });
-}
-
-void OutputDriver::SubmitAlignTask(size_t task_index, bool is_repeat, TaskPayload payload,
-                                   SummaryCallback on_finish) {
   const TaskCallback handle_task =
       MakeTaskCallback("the task for " + DescribeTask(task_index), std::move(on_finish));
-  queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, std::move(payload),
+  queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, payloads_[task_index],
                     [=, this](ReceivedTask task) {
                       state_.UpdateValue([&](JobProgress& progress) {
                         ff_task_run& run = progress.tasks.at(task_index).run;
@@ -292,9 +233,8 @@ void OutputDriver::RunPartitionTask(proto::PartitionRequest request, SummaryCall
 void OutputDriver::RunMergeTask(proto::MergeRequest request, const std::string& content_key,
                                 SummaryCallback on_finish) {
   proto::TaskInput input;
-  const TaskKind kind = request.has_decision() ? TaskKind::kDecision : TaskKind::kMerge;
   *input.mutable_merge() = std::move(request);
-  queue_.SubmitTask({kind}, SerializeInput(input),
+  queue_.SubmitTask({TaskKind::kMerge}, SerializeInput(input),
                     MakeTaskCallback("a merge task of --sort", std::move(on_finish)), content_key);
 }
 

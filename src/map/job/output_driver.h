@@ -2,7 +2,6 @@
 
 #include "job_output/output_controller.h"
 #include "map/job/job_queue.h"
-#include "map/job/lane_collator.h"
 #include "map/job/output_assembler.h"
 
 namespace flockfork {
@@ -11,20 +10,6 @@ namespace flockfork {
 // It must never be destroyed. Thread-safe.
 class OutputDriver final : private OutputIo {
  public:
-  // Produces job files that the alignment tasks read. The driver calls it with its mutex.
-  class InputStage {
-   public:
-    using PayloadCallback = std::function<void(TaskPayload)>;
-
-    virtual ~InputStage() = default;
-    virtual void ApplyLoss(const Loss& loss) = 0;
-    // Calls `submit` once the task's files are available, with a payload that names them.
-    virtual void ResolvePayload(const TaskPayload& payload, PayloadCallback submit) = 0;
-    // Follows each event.
-    virtual void HandleChange() = 0;
-  };
-  using FileReader = std::function<absl::Status(const JobFileReadOptions&)>;
-
   OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
                OutputEncoding& encoding, OutputSink& sink,
                OutputAssembler::TaskConsumer consume_task);
@@ -33,18 +18,8 @@ class OutputDriver final : private OutputIo {
   absl::Status AddTask(InputTask task);
   // Returns once the sink has all outputs.
   absl::StatusOr<OutputIndex> WaitForOutput();
-  // Call it after WaitForOutput.
-  proto::DuplicateCounts SumDuplicateCounts();
   // Starts no further operation.
   void StopOutput();
-
-  // Call it before the first task. The result can be used only with the driver's mutex.
-  LaneCollator::Context AttachInputStage(InputStage& stage);
-  // Calls `predicate` with that mutex after each event, until it is true or the output has stopped.
-  absl::Status WaitForInputStage(const std::stop_token& stop_token,
-                                 const std::function<bool()>& predicate);
-  // Also succeeds if `read_files` finds lost files, which are then produced again.
-  absl::Status ReadOrReportLoss(const FileReader& read_files);
 
  private:
   void SetReadPolicy(const proto::ReadPolicy& policy) override;
@@ -63,8 +38,8 @@ class OutputDriver final : private OutputIo {
   void ReleaseSpooledInput(size_t task_index) override;
   void ReleaseInput(size_t task_index) override;
 
-  void SubmitAlignTask(size_t task_index, bool is_repeat, TaskPayload payload,
-                       SummaryCallback on_finish);
+  using FileReader = std::function<absl::Status(const JobFileReadOptions&)>;
+
   void HandleEvent(const std::function<void()>& handle_event);
   // An error of `operation` fails the job.
   void StartThread(std::function<absl::Status()> operation);
@@ -91,7 +66,6 @@ class OutputDriver final : private OutputIo {
   absl::Mutex mutex_;
   ConditionVariable changed_;
   OutputController controller_;
-  InputStage* input_stage_ = nullptr;
   std::deque<TaskPayload> payloads_ ABSL_GUARDED_BY(mutex_);
   std::map<size_t, int> loss_counts_;  // By task.
   std::set<std::string> full_hosts_;

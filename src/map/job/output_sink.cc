@@ -1,17 +1,12 @@
 #include "map/job/output_sink.h"
 
-#include <thread>
-
 #include "job_output/part_planner.h"
-#include "job_output/stored_bytes.h"
 
 namespace flockfork {
 namespace {
 
 constexpr size_t kMaxConcurrentWriteCount = 4;
 constexpr size_t kCopyBytes = 1 << 20;
-constexpr int kMaxRepairCount = 50;
-constexpr Duration kRepairInterval = 200ms;
 
 }  // namespace
 
@@ -90,32 +85,10 @@ absl::Status OutputSink::PrepareCommit() {
   return absl::OkStatus();
 }
 
-// MinIO hides a part while a repeated write replaces it, and can delete it if that write fails.
-absl::Status OutputSink::CommitParts(const OutputIndex& index,
-                                     const JobFileClient& job_files) const {
-  const auto load_part = [&](const proto::PartReceipt& part) -> absl::StatusOr<std::string> {
-    if (!last_part_.empty() && part.part_index() == last_receipt_.part_index()) return last_part_;
-    proto::WriteRequest request;
-    if (part.source().empty() || !request.ParseFromString(part.source())) {
-      return absl::DataLossError("the job no longer has the part's bytes");
-    }
-    return LoadPart(request, job_files, {});
-  };
-  absl::Status status = CommitDestination(GetDestination(), receipts_, index, GetAccess());
-  for (int count = 0;
-       count < kMaxRepairCount && absl::IsDataLoss(status) && GetDestination().has_s3_upload();
-       ++count) {
-    std::this_thread::sleep_for(kRepairInterval);
-    // A hidden part can return by itself, and the commit names one that does not.
-    RepairParts(GetDestination(), receipts_, load_part, GetAccess()).IgnoreError();
-    status = CommitDestination(GetDestination(), receipts_, index, GetAccess());
-  }
-  return status;
-}
-
-absl::Status OutputSink::CommitOutput(const OutputIndex& index, const JobFileClient& job_files) {
+absl::Status OutputSink::CommitOutput(const OutputIndex& index) {
   if (!last_part_.empty()) receipts_.push_back(last_receipt_);
-  if (!stream_.has_value()) return CommitParts(index, job_files);
+  if (!stream_.has_value())
+    return CommitDestination(GetDestination(), receipts_, index, GetAccess());
   if (index.suffix.empty()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::CreateNew(name_ + index.suffix));
   return file.CommitContent(index.content);

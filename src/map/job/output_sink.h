@@ -5,7 +5,6 @@
 #include <deque>
 #include <future>
 
-#include "job_files/job_file_client.h"
 #include "output/output_file.h"
 #include "storage/credential_source.h"
 #include "storage/destination.h"
@@ -44,13 +43,12 @@ class OutputSink {
   // commits the first.
   absl::Status PrepareCommit();
   // Requires that nothing was written since PrepareCommit.
-  absl::Status CommitOutput(const OutputIndex& index, const JobFileClient& job_files);
+  absl::Status CommitOutput(const OutputIndex& index);
   void DiscardOutput();
 
  private:
   StorageAccess GetAccess() const { return {credentials_->GetCredentials()}; }
   absl::Status ReplaceDestination();
-  absl::Status CommitParts(const OutputIndex& index, const JobFileClient& job_files) const;
   absl::Status WaitForWrites(size_t max_unfinished_count);
 
   const std::string name_;

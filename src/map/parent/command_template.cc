@@ -104,13 +104,9 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
                                               const std::vector<std::string>& input_values,
                                               const ProfileOptions& options) {
   const bool is_paired = input_values.size() > 1;
-  const std::string extra_placeholder = absl::StrCat("{", input_values.size() + 1, "}");
-  if (std::ranges::count(arguments, extra_placeholder) > 0) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("the command has %s, but no --input for it", extra_placeholder));
-  }
-  if (is_paired && std::ranges::count(arguments, "{}") > 0) {
-    return absl::InvalidArgumentError("with several inputs, write {1} and {2} instead of {}");
+  if (std::ranges::find(arguments, is_paired ? "{}" : "{2}") != arguments.end()) {
+    return absl::InvalidArgumentError(is_paired ? "with two inputs, write {1} and {2} instead of {}"
+                                                : "the command has {2}, but there is one --input");
   }
   ExpandedCommand command;
   command.original_text = absl::StrJoin(arguments, " ") + " " + absl::StrJoin(input_values, " ");
@@ -121,18 +117,15 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
     input_paths.push_back(path);
     // The shim tells the mates apart by their files, but one BAM file can have both.
     std::error_code error;  // A substitute does not exist.
-    const bool repeats_input =
-        std::any_of(input_paths.begin(), input_paths.end() - 1, [&](const std::string& other_path) {
-          return std::filesystem::equivalent(other_path, path, error);
-        });
-    if (repeats_input && (input_paths.size() > 2 || !IsBamFile(path))) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("%s inputs are the file %s; give an interleaved file once",
-                          input_values.size() > 2 ? "two" : "both", path));
+    const bool repeats_first_input =
+        input_paths.size() == 2 && std::filesystem::equivalent(input_paths[0], path, error);
+    if (repeats_first_input && !IsBamFile(path)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "both inputs are the file %s; give an interleaved file once", input_paths[0]));
     }
     // A script could pass the first of several lanes to a helper without the shim.
     const bool hides_lanes = path != input_value && !IsKnownProgram(arguments.at(0), options);
-    if (repeats_input || hides_lanes || MaySelectDecoderBySuffix(arguments, path, options)) {
+    if (repeats_first_input || hides_lanes || MaySelectDecoderBySuffix(arguments, path, options)) {
       path = GetSubstitutePath(path, command.inputs.size());
     }
     command.names_whole_inputs &= path == input_value;
@@ -162,8 +155,8 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
 
 absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::string>& arguments,
                                                       const ProfileOptions& options) {
-  const auto has_placeholder = [&arguments](const std::string& placeholder) {
-    return std::ranges::any_of(arguments, [&placeholder](const std::string& argument) {
+  const auto has_placeholder = [&arguments](const char* placeholder) {
+    return std::ranges::any_of(arguments, [placeholder](const std::string& argument) {
       return absl::StrContains(argument, placeholder);
     });
   };
@@ -171,11 +164,10 @@ absl::StatusOr<ExpandedCommand> ExpandResidentCommand(const std::vector<std::str
     return absl::InvalidArgumentError(
         "the command does not use the input; write {} where its path belongs, or {1} and {2}");
   }
-  size_t input_count = 1;
-  while (has_placeholder(absl::StrCat("{", input_count + 1, "}"))) ++input_count;
   FF_ASSIGN_OR_RETURN(
       ExpandedCommand command,
-      ExpandCommand(arguments, std::vector<std::string>(input_count, "-"), options));
+      ExpandCommand(arguments, std::vector<std::string>(has_placeholder("{2}") ? 2 : 1, "-"),
+                    options));
   command.is_resident = true;
   return command;
 }

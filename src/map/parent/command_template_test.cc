@@ -78,7 +78,7 @@ TEST_F(CommandTemplateTest, NeverInsertsShellSyntaxIntoAScript) {
 TEST_F(CommandTemplateTest, RejectsPlaceholdersThatDoNotMatchTheInputs) {
   EXPECT_THAT(GetError({"x", "{1}"}, {"r1.fq", "r2.fq"}), HasSubstr("does not use input r2.fq"));
   EXPECT_THAT(GetError({"x", "{}"}, {"r1.fq", "r2.fq"}), HasSubstr("write {1} and {2}"));
-  EXPECT_THAT(GetError({"x", "{1}", "{2}"}, {"r1.fq"}), HasSubstr("no --input for it"));
+  EXPECT_THAT(GetError({"x", "{1}", "{2}"}, {"r1.fq"}), HasSubstr("there is one --input"));
   EXPECT_THAT(GetError({"x", "{1}", "{2}"}, {"r1.fq", "./r1.fq"}), HasSubstr("both inputs"));
 }
 

@@ -18,7 +18,7 @@ absl::Status CheckSubstituteUse(const ProcessDescription& parent, const Expanded
     if (!input.is_substitute) continue;
     // As after ${1/_R1/_R2}, which finds nothing to replace.
     if (std::cmp_greater(std::ranges::count_if(SplitArgumentLists(parent.arguments),
-                                               std::bind_front(MatchesGlob, "{+([0-9])}")),
+                                               std::bind_front(MatchesGlob, "{[12]}")),
                          command.placeholder_count)) {
       return AddContext(MakeDerivedPathError(input.absolute_path),
                         parent.command_name +
@@ -144,9 +144,7 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_is_split_safe(IsSplitSafeCommand(parent, options));
   if (program.is_split_safe()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
-  const auto causes = ListActiveRules(&ProgramProfile::split_check_causes, parent, options);
-  program.set_suspected_cause(
-      repeated_input.value_or(causes.empty() ? DescribeNamedFiles(parent) : causes[0].reason));
+  program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
   program.set_has_repeated_input(repeated_input.has_value());
   program.set_known_dependence(DescribeKnownDependence(parent, options));
   program.set_may_reorder_lines(HasSplitSafeCommands(parent, options));

@@ -10,7 +10,6 @@
 #include <filesystem>
 
 #include "base/text_file.h"
-#include "map/parent/input_bypass.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
 
@@ -105,9 +104,10 @@ absl::Status ProgramProcess::CheckOutputSize() const {
   if (fstat(stdout_file_.Get(), &status) != 0 || status.st_size <= kMaxOutputBytes) {
     return absl::OkStatus();
   }
-  return absl::OutOfRangeError(
-      absl::StrFormat("the program wrote more than %d MiB without reaching its fork point; %s",
-                      kMaxOutputBytes >> 20, DescribeInputBypass()));
+  return absl::OutOfRangeError(absl::StrFormat(
+      "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
+      "linked and open the path that replaces {}",
+      kMaxOutputBytes >> 20));
 }
 
 absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {

@@ -11,7 +11,6 @@
 #include "job_files/job_file_client.h"
 #include "output/cleanup_process.h"
 #include "output/output_file.h"
-#include "storage/destination.h"
 
 namespace flockfork {
 namespace {
@@ -33,11 +32,6 @@ UniqueFd LockAsSubmitter(const proto::Destination& destination) {
   lock.l_type = F_WRLCK;
   fcntl(fd.Get(), F_OFD_SETLK, &lock);
   return fd;
-}
-
-void SetStagedFiles(JobUpdate& update, const proto::StagedFiles& files) {
-  update.mutable_artifacts()->set_staged_files(files.SerializeAsString());
-  update.mutable_artifacts()->clear_unrecorded_upload_urls();
 }
 
 }  // namespace
@@ -65,10 +59,6 @@ JobRecorder::JobRecorder(UniqueFd socket, const proto::JobRecord& record)
       file_token_(record.file_token()),
       socket_(std::move(socket)),
       update_(MakeInitialUpdate(record)) {
-  SetUploadObserver([this](const std::string& url) {
-    StoreUpdate(
-        [&](JobUpdate& update) { update.mutable_artifacts()->add_unrecorded_upload_urls(url); });
-  });
   SetTemporaryFileObserver(std::bind_front(&JobRecorder::RecordTemporaryPath, this));
 }
 
@@ -162,7 +152,6 @@ void JobRecorder::RecordDestination(const proto::Destination& destination) {
     SetSubmitterLock(LockAsSubmitter(destination));
   StoreUpdate([&](JobUpdate& update) {
     update.mutable_artifacts()->set_destination(destination.SerializeAsString());
-    update.mutable_artifacts()->clear_unrecorded_upload_urls();
   });
   if (!IsDetached()) return;
   // A successor deletes it from now on, or finishes its commit.
@@ -175,33 +164,10 @@ void JobRecorder::SetSubmitterLock(UniqueFd fd) {
   submitter_lock_ = std::move(fd);
 }
 
-void JobRecorder::RecordCommit(uint64_t read_count, uint64_t cpu_us,
-                               const proto::StagedFiles& files) {
+void JobRecorder::RecordCommit(uint64_t read_count, uint64_t cpu_us) {
   SetSubmitterLock({});  // On NFS, an open file keeps its directory.
   RecordUsage(read_count, cpu_us);
-  StoreUpdate([&](JobUpdate& update) {
-    update.mutable_artifacts()->set_is_committing(true);
-    if (IsDetached()) SetStagedFiles(update, files);
-  });
-  if (!IsDetached()) return;
-  // A successor publishes or deletes them from now on.
-  for (const auto& rename : files.renames()) CancelCleanup(rename.temporary_path());
-  for (const auto& upload : files.uploads()) {
-    CancelCleanup(upload.destination().s3_upload().object_id());
-  }
-}
-
-void JobRecorder::RecordPublication() {
-  StoreUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_is_published(true); });
-}
-
-void JobRecorder::RecordStagedFiles(const proto::StagedFiles& files) {
-  if (!IsDetached()) return;
-  StoreUpdate([&](JobUpdate& update) { SetStagedFiles(update, files); });
-}
-
-void JobRecorder::ClearArtifacts() {
-  StoreUpdate([](JobUpdate& update) { update.mutable_artifacts()->Clear(); });
+  StoreUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_is_committing(true); });
 }
 
 void JobRecorder::RecordFailure(const absl::Status& error) {
@@ -209,9 +175,6 @@ void JobRecorder::RecordFailure(const absl::Status& error) {
   SetSubmitterLock({});
   StoreUpdate([&](JobUpdate& update) {
     update.set_state(proto::JobSummary::FAILED);
-    // The cleanup deletes the staged files, so a successor must not complete the commit.
-    update.mutable_artifacts()->clear_is_committing();
-    update.mutable_artifacts()->clear_is_published();
     update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
   });
 }

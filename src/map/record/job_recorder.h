@@ -36,7 +36,6 @@ class JobRecorder {
   void StartMonitor(std::function<void()> on_kill);
 
   const std::string& GetJobId() const { return summary_.job_id(); }
-  int GetPriority() const { return summary_.priority(); }
   bool IsDetached() const { return epoch_ != 0; }
   uint64_t GetEpoch() const { return epoch_; }
   // For JobFileClient. All controllers of a job have the same.
@@ -46,14 +45,8 @@ class JobRecorder {
   std::optional<proto::Destination> GetDestination() const;
   // Must follow each BeginDestination, and precede the first part.
   void RecordDestination(const proto::Destination& destination);
-  // Must precede CommitDestination. `files` are to be published after it.
-  void RecordCommit(uint64_t read_count, uint64_t cpu_us, const proto::StagedFiles& files);
-  // Must follow CommitDestination, and precede AbortDestination.
-  void RecordPublication();
-  // Must precede the publication of a failed job's `files`.
-  void RecordStagedFiles(const proto::StagedFiles& files);
-  // Forgets what earlier controllers have left, which must be deleted.
-  void ClearArtifacts();
+  // Must precede CommitDestination.
+  void RecordCommit(uint64_t read_count, uint64_t cpu_us);
   // Must precede the cleanup after `error`. A detached controller exits without one if another
   // host can continue the job.
   void RecordFailure(const absl::Status& error);

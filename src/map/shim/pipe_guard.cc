@@ -37,9 +37,8 @@ absl::Status DetachInputPipes() {
     if (!IsAtEnd(fd)) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "at its fork point the program has not finished reading descriptor %d, a pipe from "
-          "another process; if that is a process substitution, pass reads with --input, and other "
-          "data as a file; if it is a worker of the program, select one worker or threads, since "
-          "only one process is forked and each host runs several tasks",
+          "another process such as a process substitution; pass reads with --input, and other "
+          "data as a file",
           fd));
     }
     FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, null_fd.Get()));

@@ -179,16 +179,6 @@ const ShimInput* Shim::InterceptMissingPath(int directory_fd, const char* path) 
   return nullptr;
 }
 
-std::optional<off_t> Shim::FindTaskInputSize(int directory_fd, const char* path) {
-  const std::optional<uint32_t> input_index = FindInput(directory_fd, path);
-  if (!input_index.has_value() || getpid() != clone_pid_) return std::nullopt;
-  const GuestMutexLock lock(&mutex_);
-  if (!HasSeekableInputs()) return std::nullopt;
-  const absl::StatusOr<uint64_t> size_bytes = channel_.load()->GetInputSize(*input_index);
-  ExitIfFailed(size_bytes.status());
-  return *size_bytes;
-}
-
 void Shim::InterceptCreateSegment() const {
   if (clone_pid_ != 0 || is_forking_) return;
   const PrivateHeapScope private_heap;
@@ -273,7 +263,7 @@ absl::StatusOr<UniqueFd> Shim::OpenInput(uint32_t input_index) {
         "only the forked process can open the input, not ", program_invocation_short_name,
         ", which it started; select the process to fork with --fork-in NAME"));
   }
-  return channel_.load()->OpenInput(input_index, HasSeekableInputs());
+  return channel_.load()->OpenInput(input_index);
 }
 
 absl::StatusOr<UniqueFd> Shim::CreatePlaceholder(uint32_t input_index) {
@@ -305,7 +295,7 @@ absl::Status Shim::ReplacePlaceholdersWithInputs() {
   for (const Placeholder& placeholder : std::exchange(placeholders_, {})) {
     if (placeholder.fds.empty()) continue;
     FF_ASSIGN_OR_RETURN(const UniqueFd input_fd,
-                        channel_.load()->OpenInput(placeholder.input_index, /*is_seekable=*/false));
+                        channel_.load()->OpenInput(placeholder.input_index));
     for (const int fd : placeholder.fds) FF_RETURN_IF_ERROR(ReplaceDescriptor(fd, input_fd.Get()));
   }
   has_placeholders_ = false;

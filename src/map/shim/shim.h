@@ -49,10 +49,6 @@ class Shim {
   // any.
   const ShimInput* InterceptMissingPath(int directory_fd, const char* path);
 
-  static bool IsTaskProcess() { return channel_ != nullptr; }
-  // Returns the size of the task's records if `path` is an input that opens as a regular file.
-  std::optional<off_t> FindTaskInputSize(int directory_fd, const char* path);
-
   // Called before a System V shared memory segment is created.
   void InterceptCreateSegment() const;
 
@@ -75,10 +71,6 @@ class Shim {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Placeholder* FindPlaceholder(int fd) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsStdoutRedirected() const;
-  // A command that a profile vouches for reads sequentially, and a pipe saves a copy of its input.
-  bool HasSeekableInputs() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return !policy_.is_split_safe && policy_.input_policy == InputPolicy::kForkAtOpen;
-  }
   absl::Status DetachPlaceholders() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ReplacePlaceholdersWithInputs() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status ForkProgram() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -98,7 +90,7 @@ class Shim {
   static inline std::atomic<bool> has_placeholders_ = false;
   // From the fork point until a task's process is marked as one.
   std::atomic<bool> is_forking_ = false;
-  static inline std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
+  std::atomic<WorkerChannel*> channel_ = nullptr;  // Set in a task's process.
   std::atomic<pid_t> clone_pid_;  // Not 0 in a task's process and in every process that it starts.
 };
 

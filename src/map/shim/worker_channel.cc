@@ -53,25 +53,15 @@ absl::Status WorkerChannel::RedirectStandardError() {
   return ReplaceDescriptor(STDERR_FILENO, pipe.write_end.Get());
 }
 
-absl::StatusOr<UniqueFd> WorkerChannel::OpenInput(uint32_t input_index, bool is_seekable) {
+absl::StatusOr<UniqueFd> WorkerChannel::OpenInput(uint32_t input_index) {
   const GuestMutexLock lock(&mutex_);
-  const Operation operation = is_seekable ? Operation::kOpenInputFile : Operation::kOpenInputPipe;
-  FF_RETURN_IF_ERROR(SendRequest({.operation = operation, .value = input_index}));
+  FF_RETURN_IF_ERROR(SendRequest({.operation = Operation::kOpenInput, .value = input_index}));
   char reply = 0;
   UniqueFd read_end;
   ReceiveAll(channel_fd_, &reply, sizeof reply, &read_end);
   if (read_end.IsValid()) return read_end;
   return absl::UnavailableError(
       absl::StrCat("cannot receive the descriptor of input ", input_index + 1));
-}
-
-absl::StatusOr<uint64_t> WorkerChannel::GetInputSize(uint32_t input_index) {
-  const GuestMutexLock lock(&mutex_);
-  FF_RETURN_IF_ERROR(SendRequest({.operation = Operation::kGetInputSize, .value = input_index}));
-  uint64_t size_bytes = 0;
-  const int error = ReceiveAll(channel_fd_, &size_bytes, sizeof size_bytes);
-  if (error != 0) return absl::ErrnoToStatus(-error, "cannot receive from the worker");
-  return size_bytes;
 }
 
 absl::Status WorkerChannel::DeferRemoval(uint64_t id, const std::string& path) {

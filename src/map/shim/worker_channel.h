@@ -25,8 +25,7 @@ class WorkerChannel {
   absl::Status RedirectStandardError();
 
   // Returns the read end of a new pipe that yields the task's records of input `input_index`.
-  absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index, bool is_seekable);
-  absl::StatusOr<uint64_t> GetInputSize(uint32_t input_index);
+  absl::StatusOr<UniqueFd> OpenInput(uint32_t input_index);
 
   // The arguments are the fields of a Removal.
   absl::Status DeferRemoval(uint64_t id, const std::string& path);

@@ -1,7 +1,10 @@
 // Writes and reads complete image files: a header, and every data page with its digest.
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <memory>
+#include <optional>
 
 #include "base/unique_fd.h"
 #include "memory/page_source.h"
@@ -30,8 +33,8 @@ class ImageFileEncoder {
   std::span<const std::byte> unread_bytes_;
 };
 
-// Thread-safe. ImageFilePages reads pages through it.
-class ImageFileReader {
+// Returns only pages that match their digests, and DataLoss for a damaged block. Thread-safe.
+class ImageFileReader final : public PageSource {
  public:
   // Both return DataLoss if the header is damaged or has another `image_id`.
   static absl::StatusOr<std::shared_ptr<ImageFileReader>> Open(ReadAtFunction read_at,
@@ -40,17 +43,26 @@ class ImageFileReader {
                                                                const std::string& image_id);
 
   const proto::ImageFileHeader& GetHeader() const { return header_; }
-  const ImageFileGeometry& GetGeometry() const { return geometry_; }
-  // Returns DataLoss if the digests of a block are damaged. The caller compares the pages to them.
-  absl::Status ReadBlocks(uint64_t first_index, std::span<ImageFileBlock> blocks) const;
+  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
+  absl::Status VerifyAllBlocks() const;
 
  private:
+  // Consecutive reads mostly need the same chunk.
+  struct CacheEntry {
+    absl::Mutex mutex;
+    std::optional<uint64_t> chunk_index ABSL_GUARDED_BY(mutex);
+    std::unique_ptr<ImageFileChunk> chunk ABSL_GUARDED_BY(mutex);
+  };
+
   ImageFileReader(ReadAtFunction read_at, proto::ImageFileHeader header, ImageFileGeometry geometry)
       : read_at_(std::move(read_at)), header_(std::move(header)), geometry_(std::move(geometry)) {}
+
+  absl::Status ReadChunk(uint64_t chunk_index, ImageFileChunk& chunk) const;
 
   const ReadAtFunction read_at_;
   const proto::ImageFileHeader header_;
   const ImageFileGeometry geometry_;
+  std::array<CacheEntry, 16> cache_;
 };
 
 }  // namespace flockfork

@@ -1,5 +1,5 @@
 // An image file is a header and then the image's data pages, in blocks that can each be verified
-// alone. docs/internals/stored-formats.md specifies it.
+// alone. docs/stored-formats.md specifies it.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -1,13 +1,8 @@
 #include "paging/stored/image_file.h"
 
-#include <sys/mman.h>
-
-#include <numeric>
 #include <random>
 
-#include "base/parallel.h"
 #include "base/test_support.h"
-#include "paging/stored/image_file_pages.h"
 #include "paging/testing/test_image.h"
 
 namespace flockfork {
@@ -37,14 +32,12 @@ Bytes EncodeImage(const std::shared_ptr<TestImage>& image, const std::string& im
   return file;
 }
 
-absl::StatusOr<std::shared_ptr<ImageFileReader>> OpenImage(
-    Bytes file, std::atomic<size_t>* read_bytes = nullptr) {
+absl::StatusOr<std::shared_ptr<ImageFileReader>> OpenImage(Bytes file) {
   return ImageFileReader::Open(
-      [file = std::move(file), read_bytes](uint64_t offset, std::span<std::byte> destination) {
+      [file = std::move(file)](uint64_t offset, std::span<std::byte> destination) {
         const auto rest = std::span(file).subspan(std::min(offset, file.size()));
         const size_t size_bytes = std::min(rest.size(), destination.size());
         std::ranges::copy(rest.first(size_bytes), destination.begin());
-        if (read_bytes != nullptr) *read_bytes += size_bytes;
         return size_bytes;
       },
       "new");
@@ -53,9 +46,9 @@ absl::StatusOr<std::shared_ptr<ImageFileReader>> OpenImage(
 absl::Status ReadWholeImage(Bytes file) {
   FF_ASSIGN_OR_RETURN(const auto reader, OpenImage(std::move(file)));
   Bytes pages(reader->GetHeader().layout().page_count() * kPageSize);
-  const auto source = GetValue(ImageFilePages::Create(reader));
-  absl::Status status = source->ReadPages(0, pages);
-  EXPECT_EQ(source->ReadPages(0, pages), status);
+  absl::Status status = reader->ReadPages(0, pages);
+  EXPECT_EQ(reader->ReadPages(0, pages), status);
+  EXPECT_EQ(reader->VerifyAllBlocks(), status);
   return status;
 }
 
@@ -63,49 +56,16 @@ TEST(ImageFileTest, ReadsAnyRange) {
   const auto image = MakeSparseImage(1);
   const auto reader = GetValue(OpenImage(EncodeImage(image, "new")));
   EXPECT_EQ(reader->GetHeader().launch_data(), std::string(5000, 'd'));
-  const auto source = GetValue(ImageFilePages::Create(reader));
   std::mt19937 random(1);  // NOLINT(cert-msc*)
   for (int repetition = 0; repetition < 200; ++repetition) {
     const PageIndex first_page = random() % 700;
     const PageRange range{first_page, 1 + random() % (700 - first_page)};
     Bytes pages(range.page_count * kPageSize, std::byte{1});
-    ASSERT_OK(source->ReadPages(first_page, pages));
+    ASSERT_OK(reader->ReadPages(first_page, pages));
     ASSERT_TRUE(image->Matches(pages.data(), range));
   }
   Bytes page(kPageSize);
-  EXPECT_TRUE(absl::IsOutOfRange(source->ReadPages(700, page)));
-}
-
-TEST(ImageFileTest, ConcurrentReadsInRandomOrderReadFileOnce) {
-  const auto image = std::make_shared<TestImage>(6000, /*seed=*/1);
-  const Bytes file = EncodeImage(image, "new");
-  std::atomic<size_t> read_bytes = 0;
-  const auto source = GetValue(ImageFilePages::Create(GetValue(OpenImage(file, &read_bytes))));
-  std::vector<PageIndex> pages(6000);
-  std::iota(pages.begin(), pages.end(), 0);
-  std::shuffle(pages.begin(), pages.end(), std::mt19937(1));  // NOLINT(cert-msc*)
-  RunInParallel(pages.size(), 4, [&](size_t index) {
-    Bytes page(kPageSize);
-    EXPECT_OK(source->ReadPages(pages[index], page));
-    EXPECT_TRUE(image->Matches(page.data(), {pages[index], 1}));
-  });
-  EXPECT_LE(read_bytes, file.size());
-}
-
-TEST(ImageFileTest, ReadsReclaimedMemoryAgain) {
-  const auto image = std::make_shared<TestImage>(700, /*seed=*/1);
-  const auto source =
-      GetValue(ImageFilePages::Create(GetValue(OpenImage(EncodeImage(image, "new")))));
-  Bytes pages(8 * kPageSize);
-  ASSERT_OK(source->ReadPages(0, pages));
-  // A block's digests, one of its pages, and both.
-  for (const PageRange range : {PageRange{0, 1}, {3, 1}, {0, 512}}) {
-    ASSERT_EQ(madvise(&source->GetMemoryForTesting()[range.first_page * kPageSize],
-                      range.page_count * kPageSize, MADV_DONTNEED),
-              0);
-    ASSERT_OK(source->ReadPages(0, pages));
-    EXPECT_TRUE(image->Matches(pages.data(), {0, 8}));
-  }
+  EXPECT_TRUE(absl::IsOutOfRange(reader->ReadPages(700, page)));
 }
 
 TEST(ImageFileTest, DetectsCorruptionAndTruncation) {

@@ -6,9 +6,8 @@
 
 namespace flockfork::channel_protocol {
 
-// The shim comes from the parent's host, and the worker from the clone's. A worker accepts
-// earlier versions, which stored images have.
-inline constexpr uint32_t kVersion = 2;
+// The shim comes from the parent's host, and the worker from the clone's.
+inline constexpr uint32_t kVersion = 1;
 
 // The worker's first byte on the channel, which carries the task's log of file_log_format.h. kMerge
 // keeps only the files that have a merger.
@@ -22,11 +21,10 @@ struct ReadNumbering {
   uint64_t new_batch_base_count = 0;
 };
 
-// A request has no reply unless one is described.
 enum class Operation : uint32_t {
-  // `value` is an input index. The reply is one byte that carries the read end of a new pipe, which
-  // yields the task's records of that input.
-  kOpenInputPipe,
+  // `value` is an input index. The only request with a reply: one byte that carries the read end of
+  // a new pipe, which yields the task's records of that input.
+  kOpenInput,
   // Carries a descriptor of the process's /proc/PID/status.
   kAttachStatusFile,
   // Carries the read end of the process's standard error, which the worker copies to its own.
@@ -39,10 +37,6 @@ enum class Operation : uint32_t {
   kDeferRemoval,
   // The text is an error that another run cannot cure.
   kReportFailure,
-  // Like kOpenInputPipe, but the reply carries a regular file.
-  kOpenInputFile,
-  // `value` is an input index, and the reply is its size as uint64_t.
-  kGetInputSize,
 };
 
 // Followed by its text.

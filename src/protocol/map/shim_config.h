@@ -8,6 +8,8 @@
 
 namespace flockfork {
 
+inline constexpr size_t kMaxInputCount = 2;
+
 // What happens when a process opens an input.
 enum class InputPolicy {
   kForkAtOpen,

@@ -1,4 +1,4 @@
-// Gives a clone the restrictions of its parent. See docs/guides/containers.md.
+// Gives a clone the restrictions of its parent. See docs/containers.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The checksum of a record in etcd, whose database has none. See docs/internals/stored-formats.md.
+// The checksum of a record in etcd, whose database has none. docs/stored-formats.md describes it.
 #pragma once
 
 #include <string>

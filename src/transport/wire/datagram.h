@@ -1,4 +1,4 @@
-// The format of a datagram, and its encryption. docs/internals/protocol.md has the field layout.
+// The format of a datagram, and its encryption. docs/protocol.md has the field layout.
 #pragma once
 
 #include <openssl/types.h>

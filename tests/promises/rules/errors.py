@@ -158,7 +158,6 @@ def may_fail_parent_call(fork: Fork, call: Event) -> bool:
     times = (call["call_time"], call["time"])
     faults = [f for f in list_parent_faults(fork, call["time"]) if is_overlapping(f, *times)]
     if call["kind"] in REPEATABLE_CALL_KINDS and not fork.call.get("is_nested"):
-        faults = [fault for fault in faults if fault["action"] not in REACHABLE_HOST_KINDS]
         has_other_fault = any(fault["action"] not in DAEMON_RESTART_KINDS for fault in faults)
         return has_other_fault or bool(list_outages(faults, DAEMON_WAIT_SECONDS))
     is_lost = (_may_lose_snapshot if fork.is_elastic else may_lose_parent)(fork, call["time"])

@@ -1,4 +1,4 @@
-"""The causes that tests/promises/README.md accepts for a failed attempt or call."""
+"""The causes that docs/guarantees.md accepts for a failed attempt or a failed call."""
 
 import math
 from collections.abc import Collection, Sequence
@@ -187,7 +187,7 @@ def may_be_killed(fork: Fork, attempt: Attempt) -> bool:
 
 
 def _has_raced_with_collapse(fork: Fork, attempt: Attempt) -> bool:
-    """A move may fail if its destination just becomes a huge page (docs/internals/paging.md)."""
+    """docs/paging.md lets a move fail the attempt if its destination just becomes a huge page."""
     call = fork.find_event("remap_call", member=attempt.clone_id, attempt=attempt.number)
     return bool(call) and "at the instant at which it became a huge page" in attempt.failure_reason
 

@@ -174,7 +174,7 @@ def _may_lack_confirmation(fork: Fork) -> bool:
 
 
 def _list_allowed_states(fork: Fork) -> set[str]:
-    """Returns the final states that docs/reference/commands.md allows for `fork`."""
+    """Returns the final states that docs/commands.md allows for `fork`."""
     have_clones_succeeded = all(a.state == "succeeded" for a in fork.final_attempts.values())
     clone_states = {"succeeded" if have_clones_succeeded else "failed"}
     if not fork.call["is_ordered"] or fork.call["stdout_is_result"]:

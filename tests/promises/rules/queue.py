@@ -9,8 +9,6 @@ from promises.fault_log import (
     ANY_HOST,
     DAEMON_RESTART_KINDS,
     ETCD_OUTAGE_KIND,
-    LEASE_SECONDS,
-    REACHABLE_HOST_KINDS,
     exclude_snapshot_kills,
 )
 from promises.history import (
@@ -35,7 +33,6 @@ from promises.rules.storage import has_storage_excuse
 Item = TypeVar("Item")
 
 MIN_DAEMON_WAIT_SECONDS = 15.0
-MIN_LEASE_EXPIRY_SECONDS = LEASE_SECONDS - 1  # A daemon renews its lease at least each second.
 MAX_START_SECONDS = 5.0  # Without a fault.
 
 
@@ -121,8 +118,7 @@ def check_fork_width(history: History) -> Iterator[object]:
 
 def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     """Whether `older` could not use the host that `newer` got, or may have failed a start then."""
-    clone = newer["members"][0]
-    host = (*clone["earlier_attempts"], clone)[0]["host"]  # A later attempt can be on any host.
+    host = newer["members"][0]["host"]
     if host == older["parent_host"] or host not in (older["clone_hosts"] or [host]):
         return True
     admission_time = parse_time(newer["admitted_at"])
@@ -171,17 +167,6 @@ def check_queue_timeout(history: History) -> Iterator[object]:
                 yield job.request, report
 
 
-def _may_be_abandoned(history: History, host: str, report: Event) -> bool:
-    """Whether the lease of the submitter's `host` can have expired, which ends the job's clones."""
-    end_time = parse_time(report["finished_at"])
-    return any(
-        fault["host"] == host
-        and fault["action"] not in REACHABLE_HOST_KINDS
-        and fault["end_time"] - fault["start_time"] > MIN_LEASE_EXPIRY_SECONDS
-        for fault in history.faults.list_faults(end_time, end_time, [host])
-    )
-
-
 def check_job_state(history: History) -> Iterator[object]:
     """The last fork of a successful job is listed as succeeded, even if it has lost clones."""
     for job in history.jobs:
@@ -193,8 +178,6 @@ def check_job_state(history: History) -> Iterator[object]:
             if report["state"] == "succeeded":
                 continue
             is_lost = may_lose_outcome(history, job.hosts[0], *times)
-            if report["state"] == "unknown" and report["finished_at"]:
-                is_lost |= _may_be_abandoned(history, job.hosts[0], report)
             if is_last and not (is_lost and report["state"] == "unknown"):
                 yield report
             if not is_last and not history.faults.list_faults(*times, job.hosts):

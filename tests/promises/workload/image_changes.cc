@@ -17,7 +17,7 @@
 namespace flockfork::promises {
 namespace {
 
-// docs/reference/process-state.md: a more recently changed file is copied instead of watched.
+// docs/process-state.md: a file that has changed more recently is copied instead of watched.
 constexpr useconds_t kMinFileAgeUs = 30'000;
 
 int ReopenFile(int fd, int flags) {

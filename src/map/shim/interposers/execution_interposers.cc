@@ -1,12 +1,8 @@
 // The libc functions that execute a program, which may not load the shim.
-#include <dlfcn.h>
 #include <spawn.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdarg>
-#include <cstring>
-#include <string_view>
 
 #include "base/next_definition.h"
 #include "map/shim/runtime/readable_memory.h"
@@ -33,42 +29,13 @@ Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
 
 namespace {
 
-// Calls `execute` with `environment`, plus the shim if a wrapper has assigned LD_PRELOAD without
-// it. The copy is on the stack, because the caller can be a child of vfork(2).
-template <typename Execute>
-int ExecuteWithShim(Strings environment, Execute execute) {
-  size_t variable_count = 0;
-  char* preload = nullptr;
-  bool has_config = false;
-  for (; environment != nullptr && environment[variable_count] != nullptr; ++variable_count) {
-    const std::string_view variable = environment[variable_count];
-    if (variable.starts_with("LD_PRELOAD=")) preload = environment[variable_count];
-    has_config |= variable.starts_with("FLOCKFORK_MAP_CONFIG_");
+void InterceptExecute(const char* file, bool searches_path, Strings arguments,
+                      Strings environment) {
+  if (IsReadableString(file) && IsReadableStringArray(arguments) &&
+      IsReadableStringArray(environment)) {
+    CallShim(
+        [=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, environment); });
   }
-  Dl_info shim_module{};
-  if (!has_config || preload == nullptr || std::strstr(preload, "libflockfork_map.so") != nullptr ||
-      dladdr(reinterpret_cast<void*>(&ExecuteWithShim<Execute>), &shim_module) == 0) {
-    return execute(environment);
-  }
-  auto* const new_preload =
-      static_cast<char*>(alloca(std::strlen(preload) + std::strlen(shim_module.dli_fname) + 2));
-  stpcpy(stpcpy(stpcpy(new_preload, preload), ":"), shim_module.dli_fname);
-  auto** const variables = static_cast<char**>(alloca((variable_count + 1) * sizeof(char*)));
-  std::replace_copy(environment, environment + variable_count + 1, variables, preload, new_preload);
-  return execute(variables);
-}
-
-template <typename Execute>
-int InterceptExecute(const char* file, bool searches_path, Strings arguments, Strings environment,
-                     Execute execute) {
-  if (!IsReadableString(file) || !IsReadableStringArray(arguments) ||
-      !IsReadableStringArray(environment)) {
-    return execute(environment);
-  }
-  return ExecuteWithShim(environment, [&](Strings variables) {
-    CallShim([=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, variables); });
-    return execute(variables);
-  });
 }
 
 // `list` has the arguments after `name`, a null pointer and, if `has_environment`, the environment.
@@ -114,17 +81,13 @@ int InterposeExecle(const char* path, char* name, ...) {
 }
 
 int InterposeExecve(const char* path, Strings arguments, Strings environment) {
-  return InterceptExecute(
-      path, /*searches_path=*/false, arguments, environment, [&](Strings variables) {
-        return GetNextDefinition<InterposeExecve>("execve")(path, arguments, variables);
-      });
+  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  return GetNextDefinition<InterposeExecve>("execve")(path, arguments, environment);
 }
 
 int InterposeExecvpe(const char* file, Strings arguments, Strings environment) {
-  return InterceptExecute(
-      file, /*searches_path=*/true, arguments, environment, [&](Strings variables) {
-        return GetNextDefinition<InterposeExecvpe>("execvpe")(file, arguments, variables);
-      });
+  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  return GetNextDefinition<InterposeExecvpe>("execvpe")(file, arguments, environment);
 }
 
 int InterposeExecv(const char* path, Strings arguments) {
@@ -137,22 +100,18 @@ int InterposeExecute(const char* file, Strings arguments) {
 
 int InterposeSpawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                    const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
-  return InterceptExecute(path, /*searches_path=*/false, arguments, environment,
-                          [&](Strings variables) {
-                            return GetNextDefinition<InterposeSpawn>("posix_spawn")(
-                                pid, path, actions, attributes, arguments, variables);
-                          });
+  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  return GetNextDefinition<InterposeSpawn>("posix_spawn")(pid, path, actions, attributes, arguments,
+                                                          environment);
 }
 
 int InterposeSpawnWithSearch(pid_t* pid, const char* file,
                              const posix_spawn_file_actions_t* actions,
                              const posix_spawnattr_t* attributes, Strings arguments,
                              Strings environment) {
-  return InterceptExecute(file, /*searches_path=*/true, arguments, environment,
-                          [&](Strings variables) {
-                            return GetNextDefinition<InterposeSpawnWithSearch>("posix_spawnp")(
-                                pid, file, actions, attributes, arguments, variables);
-                          });
+  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  return GetNextDefinition<InterposeSpawnWithSearch>("posix_spawnp")(pid, file, actions, attributes,
+                                                                     arguments, environment);
 }
 
 }  // namespace flockfork

@@ -1,5 +1,5 @@
-// Makes a substitute look like a regular file, and gives a task's input its own size. Each function
-// takes the result of a call for `path`, and returns the result that the program gets.
+// Makes a substitute look like a regular file of the input's size. Each function takes the result
+// of a call for `path`, and returns the result that the program gets.
 #pragma once
 
 #include <fcntl.h>
@@ -22,37 +22,19 @@ inline const ShimInput* FindFailedSubstitute(bool has_failed, int directory_fd, 
   return input;
 }
 
-// `mode` and `size_bytes` are those of a successful call.
-inline off_t CorrectSize(int directory_fd, const char* path, mode_t mode, off_t size_bytes) {
-  // An allocator can call stat before the shim can be created. AT_EMPTY_PATH permits no path.
-  if (Shim::IsTaskProcess() && S_ISREG(mode) && path != nullptr && *path != '\0') {
-    CallShim([&](Shim& shim) {
-      size_bytes = shim.FindTaskInputSize(directory_fd, path).value_or(size_bytes);
-    });
-  }
-  return size_bytes;
-}
-
 inline int CompleteStat(int result, int directory_fd, const char* path, struct stat* status) {
-  if (result == 0) {
-    status->st_size = CorrectSize(directory_fd, path, status->st_mode, status->st_size);
-  }
   const ShimInput* const input = FindFailedSubstitute(result != 0, directory_fd, path);
   if (input == nullptr) return result;
   *status = {.st_ino = input->inode,
              .st_nlink = 1,
              .st_mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH,
-             .st_size = CorrectSize(directory_fd, path, S_IFREG, input->size_bytes),
+             .st_size = input->size_bytes,
              .st_blksize = PIPE_BUF,
              .st_blocks = (input->size_bytes + S_BLKSIZE - 1) / S_BLKSIZE};
   return 0;
 }
 
 inline int CompleteStat(int result, int directory_fd, const char* path, struct statx* status) {
-  if (result == 0) {
-    status->stx_size =
-        CorrectSize(directory_fd, path, status->stx_mode, static_cast<off_t>(status->stx_size));
-  }
   struct stat fields {};
   if (result == 0 || CompleteStat(result, directory_fd, path, &fields) != 0) return result;
   *status = {.stx_mask = STATX_BASIC_STATS,
