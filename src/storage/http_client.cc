@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/sleep.h"
 #include "storage/curl_library.h"
+#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -100,7 +101,9 @@ class Transfer {
     const std::string_view peer = address == nullptr ? "" : address;
     response_.has_private_server = peer.starts_with("127.") || peer == "::1" ||
                                    !peer.starts_with(GetClientState().pool_address_prefix);
-    return is_complete_ ? CURLE_OK : code;
+    if (is_complete_) return CURLE_OK;
+    // libcurl takes the end of a connection inside the headers for the end of the reply.
+    return code == CURLE_OK && !has_final_headers_ ? CURLE_PARTIAL_FILE : code;
   }
 
   HttpResponse& GetResponse() { return response_; }
@@ -109,6 +112,13 @@ class Transfer {
     CurlLong error_number = 0;
     curl_.get_info(handle_, CURLINFO_OS_ERRNO, &error_number);
     return error_number == ENETUNREACH;
+  }
+
+  // libcurl reports this with the code of a broken connection.
+  bool IsRefusedByProxy() const {
+    CurlLong status_code = 0;
+    curl_.get_info(handle_, CURLINFO_HTTP_CONNECTCODE, &status_code);
+    return status_code >= 300 && !IsTemporaryStatus(static_cast<int>(status_code));
   }
 
   std::string DescribeFailure(CURLcode code) const {
@@ -155,16 +165,22 @@ class Transfer {
     SetOption(CURLOPT_HTTPHEADER, header_list_);
   }
 
+  // An empty value too overrides the environment, which in a worker is the parent's.
+  void SelectProxy(const std::string& url) {
+    const proto::StorageCredentials& credentials = access_.credentials;
+    const bool is_https = absl::StartsWithIgnoreCase(url, "https:");
+    SetOption(CURLOPT_PROXY,
+              (is_https ? credentials.https_proxy() : credentials.http_proxy()).c_str());
+  }
+
   void SetConnectionOptions() {
     const proto::StorageCredentials& credentials = access_.credentials;
     SetOption(CURLOPT_NOSIGNAL, CurlLong{1});
     SetOption(CURLOPT_PROTOCOLS_STR, "http,https");
     SetOption(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
     SetOption(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
-    // Empty values too override the environment, which in a worker is the parent's.
-    const bool is_https = absl::StartsWithIgnoreCase(request_.url, "https:");
-    SetOption(CURLOPT_PROXY,
-              (is_https ? credentials.https_proxy() : credentials.http_proxy()).c_str());
+    SelectProxy(request_.url);
+    SetOption(CURLOPT_SUPPRESS_CONNECT_HEADERS, CurlLong{1});
     SetOption(CURLOPT_NOPROXY, credentials.no_proxy().c_str());
     const std::string& certificates = credentials.ca_certificates();
     const std::string& certificate_path = GetClientState().certificate_path;
@@ -187,6 +203,14 @@ class Transfer {
     }
   }
 
+  void FinishHeaders() {
+    const std::string location = response_.GetHeader("location");
+    const bool is_followed =
+        !request_.is_s3 && response_.status_code / 100 == 3 && !location.empty();
+    has_final_headers_ = response_.status_code >= 200 && !is_followed;
+    if (is_followed && IsHttpUrl(location)) SelectProxy(location);
+  }
+
   static size_t ReceiveHeader(char* data, size_t /*unit_bytes*/, size_t size, void* context) {
     auto& transfer = *static_cast<Transfer*>(context);
     const absl::string_view line(data, size);
@@ -194,6 +218,12 @@ class Transfer {
       CurlLong status_code = 0;
       transfer.curl_.get_info(transfer.handle_, CURLINFO_RESPONSE_CODE, &status_code);
       transfer.response_ = {static_cast<int>(status_code)};
+      transfer.response_.has_frames = !absl::StartsWith(line, "HTTP/1");
+      transfer.has_final_headers_ = false;
+      return size;
+    }
+    if (line == "\r\n" || line == "\n") {
+      transfer.FinishHeaders();
       return size;
     }
     const std::pair<absl::string_view, absl::string_view> field =
@@ -238,7 +268,8 @@ class Transfer {
   HttpResponse response_;
   curl_off_t sent_bytes_ = 0;
   TimePoint progress_time_ = Clock::now();
-  bool is_complete_ = false;
+  bool has_final_headers_ = false;
+  bool is_complete_ = false;  // The caller needs no further bytes.
 };
 
 }  // namespace
@@ -248,11 +279,16 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
   const absl::StatusOr<CurlLibrary>& curl = LoadCurlLibrary();
   FF_RETURN_IF_ERROR(curl.status());
   std::optional<TimePoint> first_failure_time;
+  uint64_t max_body_bytes = 0;
   Duration stall_timeout = kFirstStallTimeout;
   for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Transfer transfer(*curl, request, access, stall_timeout);
     const CURLcode code = transfer.RunTransfer();
     HttpResponse& response = transfer.GetResponse();
+    if (code != CURLE_OK && response.IsSuccess() && response.body_bytes > max_body_bytes) {
+      max_body_bytes = response.body_bytes;
+      first_failure_time.reset();  // A long download can break several times.
+    }
     first_failure_time = first_failure_time.value_or(Clock::now());
     const Duration retry_time = Clock::now() - *first_failure_time;
     if (code == CURLE_OK) {
@@ -264,7 +300,7 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
     } else {
       const bool is_server_unknown =
           IsConnectionFailure(code) && (request.is_first_contact || transfer.HasNoNetwork());
-      if ((!IsConnectionFailure(code) && !IsInterruption(code)) ||
+      if ((!IsConnectionFailure(code) && !IsInterruption(code)) || transfer.IsRefusedByProxy() ||
           retry_time > (is_server_unknown ? kFirstContactTimeout : kRetryTimeout)) {
         return absl::UnavailableError(transfer.DescribeFailure(code));
       }

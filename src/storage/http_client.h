@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <functional>
 #include <map>
 #include <string>
@@ -16,11 +19,17 @@ struct HttpResponse {
   std::string body;                            // Unless HttpRequest::consume_body has received it.
   uint64_t body_bytes = 0;
   bool has_private_server = false;  // No other host reaches it.
+  bool has_frames = false;          // As in HTTP/2, which marks the end of every body.
 
   bool IsSuccess() const { return status_code / 100 == 2; }
   std::string GetHeader(const std::string& name) const {
     const auto entry = headers.find(name);
     return entry == headers.end() ? "" : entry->second;
+  }
+  // Such a body can be truncated without an error.
+  bool IsDelimitedByClose() const {
+    return !has_frames && !headers.contains("content-length") &&
+           !absl::StrContains(absl::AsciiStrToLower(GetHeader("transfer-encoding")), "chunked");
   }
 };
 
@@ -40,7 +49,8 @@ struct HttpRequest {
   std::function<bool(const HttpResponse&)> is_temporary_error;
 };
 
-// Repeats `request` after temporary errors. The messages of errors contain no URL.
+// Repeats `request` after temporary errors, and after a reply that ends inside its headers or its
+// delimited body. The messages of errors contain no URL.
 absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
                                              const StorageAccess& access);
 

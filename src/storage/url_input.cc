@@ -19,6 +19,7 @@ constexpr int kPartialContent = 206;
 constexpr int kPreconditionFailed = 412;
 constexpr int kRangeNotSatisfiable = 416;
 constexpr uint64_t kStreamRangeBytes = uint64_t{8} << 20;
+constexpr int kMaxDownloadCount = 5;
 
 absl::Status AddInputName(const absl::Status& status, const proto::Location& location) {
   return AddContext(status, "cannot read input " + location.name());
@@ -56,36 +57,59 @@ absl::Status CheckResponse(const proto::Location& location, const HttpResponse& 
       is_denied ? ", access denied; the URL's credentials are missing, wrong or expired" : ""));
 }
 
-absl::Status FetchVersion(UrlDescription& description, const StorageAccess& access) {
-  proto::Location& location = description.location;
+// Returns the size of the whole resource, if `response` states it.
+std::optional<uint64_t> FindResourceSize(const HttpResponse& response) {
+  std::string text = response.GetHeader("content-length");
+  if (response.status_code != kOk) {
+    text = response.GetHeader("content-range");
+    text.erase(0, text.find('/')).erase(0, 1);
+  }
+  uint64_t size_bytes = 0;
+  return absl::SimpleAtoi(text, &size_bytes) ? std::optional(size_bytes) : std::nullopt;
+}
+
+// A weak ETag never satisfies If-Match.
+std::string GetStrongEtag(const HttpResponse& response) {
+  const std::string etag = response.GetHeader("etag");
+  return etag.starts_with("W/") ? "" : etag;
+}
+
+absl::StatusOr<HttpResponse> FetchFirstByte(const proto::Location& location, bool uses_range,
+                                            const StorageAccess& access) {
   // A presigned URL is valid for only one method, so HEAD could fail.
   FF_ASSIGN_OR_RETURN(HttpRequest request, MakeGetRequest(location, access.credentials));
-  request.headers.emplace_back("Range: bytes=0-0");
-  request.is_first_contact = true;
+  if (uses_range) request.headers.emplace_back("Range: bytes=0-0");
+  request.is_first_contact = uses_range;
   request.consume_body = [](const HttpResponse&, uint64_t offset, std::string_view bytes) {
     return offset + bytes.size() <= 1;
   };
-  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
+  return SendHttpRequest(request, access);
+}
+
+absl::Status FetchVersion(UrlDescription& description, const StorageAccess& access) {
+  proto::Location& location = description.location;
+  FF_ASSIGN_OR_RETURN(HttpResponse response, FetchFirstByte(location, /*uses_range=*/true, access));
   description.has_private_server = response.has_private_server;
+  std::optional<uint64_t> size_bytes = FindResourceSize(response);
+  // Only a reply to a request without a range shows that the resource is empty.
   if (response.status_code == kRangeNotSatisfiable ||
-      (response.status_code == kOk && response.GetHeader("content-length") == "0")) {
-    description.supports_ranges = true;  // It is empty.
-    return absl::OkStatus();
+      (HasContent(response) && (response.body_bytes == 0 || size_bytes == 0))) {
+    FF_ASSIGN_OR_RETURN(response, FetchFirstByte(location, /*uses_range=*/false, access));
+    if (size_bytes.value_or(0) == 0) size_bytes = FindResourceSize(response);
   }
   FF_RETURN_IF_ERROR(CheckResponse(location, response, access.credentials));
-  const std::string range = response.GetHeader("content-range");
-  uint64_t size_bytes = 0;
-  if (response.status_code != kPartialContent ||
-      !absl::SimpleAtoi(range.substr(range.find('/') + 1), &size_bytes)) {
-    return absl::OkStatus();
-  }
-  location.set_size_bytes(size_bytes);
-  // A weak ETag never satisfies If-Match.
-  if (const std::string etag = response.GetHeader("etag"); !etag.starts_with("W/")) {
-    location.set_etag(etag);
-  }
+  description.has_bytes = response.body_bytes > 0;
+  description.has_size = size_bytes.has_value();
+  location.set_size_bytes(size_bytes.value_or(0));
+  location.set_etag(GetStrongEtag(response));
   if (location.etag().empty()) location.set_last_modified(response.GetHeader("last-modified"));
-  description.supports_ranges = !location.etag().empty() || !location.last_modified().empty();
+  const bool has_version = !location.etag().empty() || !location.last_modified().empty();
+  if (size_bytes == 0 && location.has_s3_object() && !has_version) {
+    return absl::UnavailableError("the server's reply has neither content nor an ETag");
+  }
+  description.supports_ranges = size_bytes == 0 ? response.status_code == kOk
+                                                : description.has_size && has_version &&
+                                                      response.status_code == kPartialContent;
   return absl::OkStatus();
 }
 
@@ -97,12 +121,16 @@ absl::Status FetchRange(const proto::Location& location, uint64_t offset,
   request.headers.push_back("Range: bytes=" + range);
   request.headers.push_back(has_etag ? "If-Match: " + location.etag()
                                      : "If-Unmodified-Since: " + location.last_modified());
-  uint64_t received_bytes = 0;
   request.consume_body = [&](const HttpResponse&, uint64_t body_offset, std::string_view bytes) {
-    received_bytes = body_offset + bytes.size();
-    if (received_bytes > destination.size()) return false;
+    if (body_offset + bytes.size() > destination.size()) return false;
     std::ranges::copy(bytes, destination.subspan(body_offset).begin());
     return true;
+  };
+  request.is_temporary_error = [&, is_temporary_error =
+                                       request.is_temporary_error](const HttpResponse& reply) {
+    const bool is_truncated =
+        HasContent(reply) && reply.IsDelimitedByClose() && reply.body_bytes < destination.size();
+    return is_truncated || (is_temporary_error != nullptr && is_temporary_error(reply));
   };
   FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
   FF_RETURN_IF_ERROR(CheckResponse(location, response, access.credentials));
@@ -113,7 +141,7 @@ absl::Status FetchRange(const proto::Location& location, uint64_t offset,
   }
   const bool is_whole = destination.size() == location.size_bytes() && response.status_code == kOk;
   const std::string expected_range = absl::StrCat("bytes ", range, "/", location.size_bytes());
-  if (received_bytes == destination.size() &&
+  if (response.body_bytes == destination.size() &&
       (is_whole || response.GetHeader("content-range") == expected_range)) {
     return absl::OkStatus();
   }
@@ -187,7 +215,7 @@ class UrlStream final : public InputStream {
     FF_ASSIGN_OR_RETURN(HttpRequest request,
                         MakeGetRequest(description_.location, access.credentials));
     request.consume_body = [&](const HttpResponse& reply, uint64_t offset, std::string_view bytes) {
-      if (!HasContent(reply)) return false;
+      if (!HasContent(reply) || HasOtherVersion(reply)) return false;
       if (offset == 0) received = {};
       const std::string_view repeated_bytes = bytes.substr(0, delivered.size_bytes - offset);
       received.AddBytes(repeated_bytes);
@@ -199,10 +227,38 @@ class UrlStream final : public InputStream {
       delivered = received;
       return true;
     };
-    FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
-    FF_RETURN_IF_ERROR(CheckResponse(description_.location, response, access.credentials));
-    return received == delivered && response.body_bytes == delivered.size_bytes ? absl::OkStatus()
-                                                                                : MakeChangeError();
+    std::optional<uint64_t> unconfirmed_bytes;
+    for (int attempt = 0; attempt < kMaxDownloadCount; ++attempt) {
+      FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
+      FF_RETURN_IF_ERROR(CheckResponse(description_.location, response, access.credentials));
+      if (HasOtherVersion(response)) return MakeChangeError();
+      const uint64_t body_bytes = response.body_bytes;
+      // Without a size or a delimiter, only a second download that ends at the same offset shows
+      // that no connection has broken.
+      const uint64_t size_bytes = description_.location.size_bytes();
+      const bool is_whole =
+          description_.has_size
+              ? body_bytes >= size_bytes
+              : response.status_code == kOk && (body_bytes > 0 || !description_.has_bytes) &&
+                    (!response.IsDelimitedByClose() || body_bytes == unconfirmed_bytes);
+      if (is_whole) {
+        const bool is_unchanged = received == delivered && body_bytes == delivered.size_bytes &&
+                                  (!description_.has_size || body_bytes == size_bytes);
+        return is_unchanged ? absl::OkStatus() : MakeChangeError();
+      }
+      unconfirmed_bytes = delivered.size_bytes;
+    }
+    return absl::UnavailableError(absl::StrFormat(
+        "the server has sent no complete content in %d downloads", kMaxDownloadCount));
+  }
+
+  // Last-Modified is not compared, because generated content has the time of each request.
+  bool HasOtherVersion(const HttpResponse& response) const {
+    const proto::Location& location = description_.location;
+    const std::string etag = GetStrongEtag(response);
+    const std::optional<uint64_t> size_bytes = FindResourceSize(response);
+    return (!etag.empty() && !location.etag().empty() && etag != location.etag()) ||
+           (description_.has_size && size_bytes.has_value() && size_bytes != location.size_bytes());
   }
 
   const UrlDescription description_;

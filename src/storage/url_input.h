@@ -14,8 +14,10 @@ namespace flockfork {
 
 struct UrlDescription {
   proto::Location location;
-  // Otherwise `location` has no size and no version, and only OpenUrlStream can read it.
+  // Otherwise only OpenUrlStream can read it, and `location` can lack the size and the version.
   bool supports_ranges = false;
+  bool has_size = false;
+  bool has_bytes = false;
   bool has_private_server = false;
 };
 
