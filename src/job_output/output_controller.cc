@@ -19,6 +19,7 @@ constexpr uint64_t kMaxLoadBytes = uint64_t{256} << 20;
 constexpr uint64_t kMaxRetainedInlineBytes = uint64_t{64} << 20;
 // After these, one process writes the outputs of a program that never repeats its bytes.
 constexpr uint64_t kMaxRestartsWithParts = 1;
+constexpr int kMaxLostUploadCount = 3;
 
 uint64_t CountStoredBytes(const proto::TaskSummary& summary) {
   return CountChunkBytes(summary.output()) + CountChunkBytes(summary.details());
@@ -181,6 +182,7 @@ void OutputController::StartWrites() {
                             restart_count = restart_count_,
                             start_time = losses_.GetTime()](const SharedSummary& summary) {
       if (restart_count != restart_count_) return;
+      if (summary->failure().is_upload_lost()) return ReplaceUpload(summary->failure());
       // This process reaches every host that has a worker.
       const bool prefers_local = !summary->failure().separated_hosts().empty();
       StopOutput(parts_->FinishWrite(part_index, *summary, prefers_local));
@@ -219,6 +221,7 @@ void OutputController::FinishOutput() {
   is_destination_busy_ = true;
   const auto on_finish = [this, start_time = losses_.GetTime()](const SharedSummary& summary) {
     is_destination_busy_ = false;
+    if (summary->failure().is_upload_lost()) return ReplaceUpload(summary->failure());
     is_complete_ = !summary->has_failure() && !restart_cause_.has_value();
     if (summary->has_failure()) HandleFailure(*summary, start_time);
     StartOperations();
@@ -266,6 +269,14 @@ void OutputController::DiscardWrittenBytes(size_t changed_index) {
   loads_.clear();
   ResetParts();
   FindMissingOutputs();
+}
+
+void OutputController::ReplaceUpload(const proto::TaskSummary::Failure& failure) {
+  if (++lost_upload_count_ > kMaxLostUploadCount) {
+    return StopOutput(absl::FailedPreconditionError(failure.message()));
+  }
+  DiscardWrittenBytes(/*changed_index=*/0);
+  StartOperations();
 }
 
 void OutputController::FindMissingOutputs() {

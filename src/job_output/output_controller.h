@@ -71,6 +71,7 @@ class OutputController {
   void HandleFailure(const proto::TaskSummary& report, uint64_t start_time);
   void DiscardRanges(size_t changed_index);
   void DiscardWrittenBytes(size_t changed_index);
+  void ReplaceUpload(const proto::TaskSummary::Failure& failure);
   void FindMissingOutputs();
   void ReleaseWrittenOutputs();
   void RemoveOutput(size_t index);
@@ -105,6 +106,7 @@ class OutputController {
       loads_;  // Empty while in progress.
   bool is_destination_busy_ = false;
   uint64_t restart_count_ = 0;
+  int lost_upload_count_ = 0;
   std::optional<size_t> restart_cause_;  // The argument of a RestartOutput that is due.
 };
 

@@ -57,8 +57,9 @@ class OutputIo {
   // Makes this process continue the output after the parts of `receipts`, starting with `tail`.
   virtual void AppendTail(std::vector<proto::PartReceipt> receipts, proto::WriteRequest tail,
                           SummaryCallback on_finish) = 0;
-  // Discards all written bytes, because a repeated task has changed output `index`. AppendOutput
-  // then continues with the first range, or in a job without ranges, with the first output.
+  // Discards all written bytes, because a repeated task has changed output `index`, or because the
+  // upload is lost. AppendOutput then continues with the first range, or in a job without ranges,
+  // with the first output.
   virtual void RestartOutput(size_t index, std::function<void()> on_finish) = 0;
 
   virtual void RemoveFile(const proto::JobFileName& name) = 0;

@@ -164,6 +164,11 @@ absl::Status OutputFile::PrepareCommit() {
 
 absl::Status OutputFile::Commit() {
   if (IsStream()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const PendingRename rename, StageCommit());
+  return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
+}
+
+absl::StatusOr<PendingRename> OutputFile::StageCommit() {
   FF_RETURN_IF_ERROR(format_check_.CheckEnd());
   if (std::error_code error; has_private_mode_ && !exists(path_, error)) {
     // umask(2) cannot read the mask without changing it for all threads.
@@ -175,7 +180,13 @@ absl::Status OutputFile::Commit() {
   FF_RETURN_IF_ERROR(PrepareCommit());
   std::vector<std::string> index_paths = ListIndexPaths(path_);
   std::ranges::move(ListIndexPaths(given_path_), std::back_inserter(index_paths));
-  return ReplaceFile(temporary_path_, path_, index_paths);
+  std::erase_if(index_paths, [](const std::string& path) {
+    std::error_code error;
+    return !exists(std::filesystem::symlink_status(path, error));
+  });
+  std::error_code error;
+  for (std::string& path : index_paths) path = std::filesystem::absolute(path, error);
+  return PendingRename{temporary_path_, path_, std::move(index_paths)};
 }
 
 absl::Status OutputFile::CommitContent(std::string_view content) {

@@ -18,6 +18,13 @@ namespace flockfork {
 // Makes OutputFile pass the path of each new temporary file to `observe`. Not thread-safe.
 void SetTemporaryFileObserver(std::function<void(const std::string&)> observe);
 
+// The arguments of ReplaceFile.
+struct PendingRename {
+  std::filesystem::path temporary_path;
+  std::filesystem::path path;
+  std::vector<std::string> index_paths;
+};
+
 // The destination of the merged output. A regular file is written under a temporary name and gets
 // its real name in Commit. An open descriptor, a FIFO or a device is written directly.
 class OutputFile {
@@ -58,6 +65,9 @@ class OutputFile {
   // Returns once the file is durable under its real name. First deletes the indexes of the file
   // that it replaces.
   absl::Status Commit();
+
+  // Does all of Commit but the rename. Requires that the file is no stream.
+  absl::StatusOr<PendingRename> StageCommit();
 
   // Calls Write and Commit, and after an error Discard.
   absl::Status CommitContent(std::string_view content);

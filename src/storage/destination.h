@@ -5,10 +5,14 @@
 // AbortDestination and a new destination.
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "storage/credential_source.h"
 #include "storage/storage_access.h"
 
 namespace flockfork {
@@ -24,6 +28,9 @@ struct OutputIndex {
   std::string suffix;  // Such as ".bai". Empty for no index.
   std::string content;
 };
+
+// Returns the bytes of a part that has been written. Must be thread-safe.
+using PartLoader = std::function<absl::StatusOr<std::string>(uint32_t part_index)>;
 
 // Returns whether `name` is "-", a descriptor link, a FIFO or a device.
 bool IsStreamOutput(const std::string& name);
@@ -42,24 +49,37 @@ absl::StatusOr<proto::PartReceipt> WritePart(const proto::Destination& destinati
                                              uint32_t part_index, uint64_t offset,
                                              std::string_view bytes, const StorageAccess& access);
 
-// Deletes the indexes of an earlier output, and then publishes the output and `index`. `parts` has
-// all parts in their order, and is empty for an empty output.
+// Writes the `parts` of an upload again that its server does not list, and updates their ETags.
+// Returns DataLoss if `load_part` fails.
+absl::Status RepairParts(const proto::Destination& destination,
+                         std::vector<proto::PartReceipt>& parts, const PartLoader& load_part,
+                         const StorageAccess& access);
+
+// Publishes the output. `parts` has all parts in their order, and is empty for an empty output. For
+// a file, it first deletes the earlier indexes, and then publishes `index`; an object needs
+// FileStager for that. With `load_part`, it repairs an upload. After an error, only
+// FenceDestination tells whether the output is published.
 absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
-                               const StorageAccess& access);
+                               const StorageAccess& access, const PartLoader& load_part = {});
 
 // Deletes the parts, and makes later writes and commits fail. Does nothing after a commit, and to a
 // file that a later epoch has taken over. With the epoch UINT64_MAX, it overrides every owner.
 absl::Status AbortDestination(const proto::Destination& destination, const StorageAccess& access);
 
 // Returns the destination for `epoch`, which exceeds all earlier ones. Receipts stay valid, and an
-// earlier epoch can no longer change what is published. Errors are AlreadyExists if the output and
-// its index are published, and DataLoss if the caller must begin a new destination.
+// earlier epoch can no longer change what is published. Errors are AlreadyExists if the output is
+// published, and DataLoss if the caller must begin a new destination, as always for an upload.
 absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination& destination,
                                                        uint64_t epoch, const StorageAccess& access);
 
-// Replaces the small file or object `name`, such as a report, or writes to the stream `name`.
-absl::Status WriteWholeOutput(const std::string& name, std::string_view content,
-                              const StorageAccess& access);
+// Makes the later writes and commits of every epoch fail, and deletes the parts. Returns whether
+// the output is published. An error leaves that open.
+absl::StatusOr<bool> FenceDestination(const proto::Destination& destination,
+                                      const StorageAccess& access);
+
+// Lets a cleanup process that starts later renew the keys of its requests. Not thread-safe.
+void SetCleanupCredentials(std::shared_ptr<CredentialSource> credentials);
+StorageAccess GetCleanupAccess(const proto::AbandonedUpload& upload);
 
 }  // namespace flockfork

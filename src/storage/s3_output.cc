@@ -1,11 +1,16 @@
 #include "storage/s3_output.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <openssl/evp.h>
 #include <tinyxml2.h>
 
+#include <array>
+#include <atomic>
+
 #include "base/random.h"
-#include "base/sleep.h"
-#include "output/output_path.h"
+#include "storage/s3_object.h"
 #include "storage/s3_request.h"
 
 namespace flockfork {
@@ -14,15 +19,16 @@ namespace {
 constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
 constexpr uint64_t kMaxPartBytes = uint64_t{5} << 30;
 constexpr uint32_t kMaxPartCount = 10'000;
-constexpr Duration kMissingPartTimeout = 10s;
-constexpr Duration kMissingPartInterval = 200ms;
-constexpr char kObjectIdHeader[] = "x-amz-meta-flockfork-id";
 
-absl::StatusOr<HttpResponse> SendCheckedRequest(const HttpRequest& request,
-                                                const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(HttpResponse response, SendHttpRequest(request, access));
-  FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
-  return response;
+// MD5 is slower than the network, so parts have it only once a server has asked for it.
+ABSL_CONST_INIT std::atomic<bool> sends_content_md5 = false;
+
+std::string FormatContentMd5(std::string_view bytes) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned int digest_bytes = 0;
+  EVP_Digest(bytes.data(), bytes.size(), digest.data(), &digest_bytes, EVP_md5(), nullptr);
+  return "Content-MD5: " +
+         absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), digest_bytes});
 }
 
 std::string FormatPartList(std::span<const proto::PartReceipt> parts) {
@@ -35,155 +41,116 @@ std::string FormatPartList(std::span<const proto::PartReceipt> parts) {
   return xml + "</CompleteMultipartUpload>";
 }
 
+// Adds the parts of one page of ListParts.
+void ParseStoredParts(const std::string& xml, StoredParts& parts) {
+  tinyxml2::XMLDocument document;
+  if (document.Parse(xml.data(), xml.size()) != 0 || document.RootElement() == nullptr) return;
+  for (const tinyxml2::XMLElement* part = document.RootElement()->FirstChildElement("Part");
+       part != nullptr; part = part->NextSiblingElement("Part")) {
+    const tinyxml2::XMLElement* const number = part->FirstChildElement("PartNumber");
+    const tinyxml2::XMLElement* const etag = part->FirstChildElement("ETag");
+    const tinyxml2::XMLElement* const size = part->FirstChildElement("Size");
+    if (number == nullptr || size == nullptr || etag == nullptr || etag->GetText() == nullptr) {
+      continue;
+    }
+    proto::PartReceipt& receipt = parts[number->UnsignedText() - 1];
+    receipt.set_size_bytes(size->Unsigned64Text());
+    receipt.set_etag(etag->GetText());
+  }
+}
+
 class S3Output final : public DestinationStorage {
  public:
   S3Output(const proto::Destination& destination, const StorageAccess& access)
       : destination_(destination), upload_(destination.s3_upload()), access_(access) {}
 
-  absl::StatusOr<std::string> WritePart(uint32_t part_index, uint64_t /*offset*/,
+  absl::StatusOr<std::string> WritePart(uint32_t part_index, uint64_t offset,
                                         std::string_view bytes) const override {
-    FF_ASSIGN_OR_RETURN(const HttpResponse response,
-                        CallUpload("PUT", {{"partNumber", absl::StrCat(part_index + 1)}}, bytes));
+    FF_ASSIGN_OR_RETURN(
+        HttpRequest request,
+        MakeUploadRequest("PUT", {{"partNumber", absl::StrCat(part_index + 1)}}, bytes));
+    const bool has_content_md5 = sends_content_md5;
+    if (has_content_md5) request.headers.push_back(FormatContentMd5(bytes));
+    FF_ASSIGN_OR_RETURN(const HttpResponse response, SendS3Request(request, HasEtag, access_));
+    // As for a bucket with Object Lock.
+    if (!has_content_md5 && response.status_code == 400 &&
+        absl::StrContains(absl::AsciiStrToLower(response.body), "md5")) {
+      sends_content_md5 = true;
+      return WritePart(part_index, offset, bytes);
+    }
+    FF_RETURN_IF_ERROR(CheckUploadResponse(response));
     return response.GetHeader("etag");
   }
 
   absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
-                           const OutputIndex& index) const override {
-    std::vector<proto::PartReceipt> receipts(parts.begin(), parts.end());
-    if (receipts.empty()) {  // An upload needs a part.
-      FF_ASSIGN_OR_RETURN(*receipts.emplace_back().mutable_etag(), WritePart(0, 0, ""));
-    }
-    // MinIO hides a part while a repeated write replaces it.
-    const TimePoint deadline = Clock::now() + kMissingPartTimeout;
-    absl::Status status = CompleteUpload(receipts);
-    while (absl::IsDataLoss(status) && Clock::now() < deadline &&
-           SleepUnlessStopped(kMissingPartInterval, access_.stop_token)) {
-      status = CompleteUpload(receipts);
-    }
-    FF_RETURN_IF_ERROR(status);
-    if (index.suffix.empty()) return absl::OkStatus();
-    return AddContext(PutS3Object(destination_.name() + index.suffix, index.content, access_),
-                      "the object is complete, but its index is missing");
+                           const OutputIndex& /*index*/) const override {
+    const std::string part_list = FormatPartList(parts);
+    FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeUploadRequest("POST", {}, part_list));
+    const absl::Status status =
+        CallUpload(request, RequireXmlRoot("CompleteMultipartUploadResult")).status();
+    if (status.ok()) return status;
+    // An earlier attempt, whose reply was lost, or another process may have completed it.
+    FF_ASSIGN_OR_RETURN(const bool is_published, IsPublished());
+    return is_published ? absl::OkStatus() : status;
   }
 
   absl::Status DeleteParts() const override {
-    const absl::Status status = CallUpload("DELETE").status();
+    FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeUploadRequest("DELETE"));
+    const absl::Status status = CallUpload(request, HasNoContent).status();
     return absl::IsAborted(status) ? absl::OkStatus() : status;
   }
 
+  // An upload has no owner, so only its abort fences the earlier epochs.
   absl::Status TransferParts(proto::Destination& /*successor*/) const override {
-    const absl::Status status = CallUpload("GET", {{"max-parts", "1"}}).status();
-    if (!absl::IsAborted(status))
-      return absl::IsPermissionDenied(status) ? absl::OkStatus() : status;
+    FF_RETURN_IF_ERROR(DeleteParts());
     FF_ASSIGN_OR_RETURN(const bool is_published, IsPublished());
-    FF_ASSIGN_OR_RETURN(const IndexEtags indexes, FindIndexes());
-    return is_published && (!destination_.has_index() || !indexes.empty())
-               ? absl::AlreadyExistsError("it is published")
-               : absl::DataLossError("its upload has ended without a complete output");
+    return is_published ? absl::AlreadyExistsError("it is published")
+                        : absl::DataLossError("its upload has ended without a complete output");
+  }
+
+  absl::StatusOr<std::optional<StoredParts>> ListParts() const {
+    StoredParts parts;
+    for (std::string marker = "0";;) {
+      FF_ASSIGN_OR_RETURN(const HttpRequest request,
+                          MakeUploadRequest("GET", {{"part-number-marker", marker}}));
+      const auto response = CallUpload(request, RequireXmlRoot("ListPartsResult"));
+      if (absl::IsFailedPrecondition(response.status())) return std::nullopt;
+      FF_RETURN_IF_ERROR(response.status());
+      const size_t earlier_count = parts.size();
+      ParseStoredParts(response->body, parts);
+      if (FindXmlText(response->body, "IsTruncated") != "true") return parts;
+      if (parts.size() == earlier_count) return std::nullopt;
+      marker = FindXmlText(response->body, "NextPartNumberMarker");
+    }
   }
 
  private:
-  using IndexEtags = std::map<std::string, std::string>;  // By URL.
-
-  absl::Status CompleteUpload(std::vector<proto::PartReceipt> receipts) const {
-    // While the upload exists, no successor has published it. So these indexes are older.
-    FF_ASSIGN_OR_RETURN(const IndexEtags old_indexes, FindIndexes());
-    FF_RETURN_IF_ERROR(CheckStoredParts(receipts));
-    for (const auto& [url, etag] : old_indexes) {
-      FF_RETURN_IF_ERROR(AddContext(DeleteObject(url, etag), "deleting " + url));
-    }
-    const absl::Status status = CallUpload("POST", {}, FormatPartList(receipts)).status();
-    // The reply to an earlier attempt may have been lost.
-    return status.ok() || IsPublished().value_or(false) ? absl::OkStatus() : status;
-  }
-
-  absl::StatusOr<HttpResponse> CallUpload(const std::string& method, S3Query query = {},
-                                          std::string_view body = {}) const {
+  absl::StatusOr<HttpRequest> MakeUploadRequest(const std::string& method, S3Query query = {},
+                                                std::string_view body = {}) const {
     query["uploadId"] = upload_.upload_id();
-    FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeS3Request(method, destination_.name(),
-                                                                 access_.credentials, query, body));
-    FF_ASSIGN_OR_RETURN(HttpResponse response, SendHttpRequest(request, access_));
-    const absl::Status status = CheckS3Response(response, access_.credentials);
-    if (status.ok()) return response;
-    const std::string code = FindS3ErrorCode(response);
-    if (code == "NoSuchUpload") return absl::AbortedError(status.message());
-    if (code == "InvalidPart") return absl::DataLossError(status.message());
-    if (code == "AccessDenied") return absl::PermissionDeniedError(status.message());
-    return status;
+    return MakeS3Request(method, destination_.name(), access_.credentials, query, body);
   }
 
-  absl::StatusOr<HttpResponse> FetchHeaders(const std::string& url) const {
-    FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeS3Request("HEAD", url, access_.credentials));
-    FF_ASSIGN_OR_RETURN(HttpResponse response, SendHttpRequest(request, access_));
-    // Without the permission to list the bucket, a missing object gives status 403.
-    if (response.status_code != 403 && response.status_code != 404) {
-      FF_RETURN_IF_ERROR(CheckS3Response(response, access_.credentials));
+  absl::Status CheckUploadResponse(const HttpResponse& response) const {
+    const absl::Status status = CheckS3Response(response, access_.credentials);
+    const std::string code = FindS3ErrorCode(response);
+    // Ceph calls an ended upload a missing key.
+    if (code == "NoSuchUpload" || code == "NoSuchKey" || code == "NoSuchBucket") {
+      return absl::AbortedError(status.message());
     }
+    return code == "InvalidPart" ? absl::DataLossError(status.message()) : status;
+  }
+
+  absl::StatusOr<HttpResponse> CallUpload(const HttpRequest& request,
+                                          const ReplyCheck& is_complete) const {
+    FF_ASSIGN_OR_RETURN(HttpResponse response, SendS3Request(request, is_complete, access_));
+    FF_RETURN_IF_ERROR(CheckUploadResponse(response));
     return response;
   }
 
   absl::StatusOr<bool> IsPublished() const {
-    FF_ASSIGN_OR_RETURN(const HttpResponse response, FetchHeaders(destination_.name()));
-    return response.GetHeader(kObjectIdHeader) == upload_.object_id();
-  }
-
-  absl::StatusOr<IndexEtags> FindIndexes() const {
-    IndexEtags etags;
-    for (const std::string& url : ListIndexPaths(destination_.name())) {
-      FF_ASSIGN_OR_RETURN(const HttpResponse response, FetchHeaders(url));
-      if (response.IsSuccess()) etags[url] = response.GetHeader("etag");
-    }
-    return etags;
-  }
-
-  absl::Status DeleteObject(const std::string& url, const std::string& etag) const {
-    FF_ASSIGN_OR_RETURN(HttpRequest request, MakeS3Request("DELETE", url, access_.credentials));
-    request.headers.push_back("If-Match: " + etag);
-    FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access_));
-    if (response.status_code == 404) return absl::OkStatus();
-    if (response.status_code != 501) return CheckS3Response(response, access_.credentials);
-    request.headers.pop_back();  // The server does not implement the condition.
-    return SendCheckedRequest(request, access_).status();
-  }
-
-  // Fails before an index is deleted if the completion would fail. Where a repeated write of equal
-  // bytes changes the ETag, takes the current one.
-  absl::Status CheckStoredParts(std::vector<proto::PartReceipt>& receipts) const {
-    std::map<uint32_t, std::string> etags;
-    for (std::string marker = "0"; !marker.empty();) {
-      const absl::StatusOr<HttpResponse> response =
-          CallUpload("GET", {{"part-number-marker", marker}});
-      if (absl::IsPermissionDenied(response.status())) return absl::OkStatus();
-      FF_RETURN_IF_ERROR(response.status());
-      const size_t earlier_count = etags.size();
-      ParseStoredParts(response->body, etags);
-      const bool continues =
-          etags.size() > earlier_count && FindXmlText(response->body, "IsTruncated") == "true";
-      marker = continues ? FindXmlText(response->body, "NextPartNumberMarker") : "";
-    }
-    for (proto::PartReceipt& receipt : receipts) {
-      const std::string& etag = etags[receipt.part_index() + 1];
-      if (upload_.has_random_etags() && !etag.empty()) receipt.set_etag(etag);
-      if (absl::StrReplaceAll(etag, {{"\"", ""}}) !=
-          absl::StrReplaceAll(receipt.etag(), {{"\"", ""}})) {
-        return absl::DataLossError(
-            absl::StrFormat("part %d is missing or has other bytes", receipt.part_index() + 1));
-      }
-    }
-    return absl::OkStatus();
-  }
-
-  static void ParseStoredParts(const std::string& xml, std::map<uint32_t, std::string>& etags) {
-    tinyxml2::XMLDocument document;
-    if (document.Parse(xml.data(), xml.size()) != 0 || document.RootElement() == nullptr) return;
-    for (const tinyxml2::XMLElement* part = document.RootElement()->FirstChildElement("Part");
-         part != nullptr; part = part->NextSiblingElement("Part")) {
-      const tinyxml2::XMLElement* const number = part->FirstChildElement("PartNumber");
-      const tinyxml2::XMLElement* const etag = part->FirstChildElement("ETag");
-      if (number != nullptr && etag != nullptr && etag->GetText() != nullptr) {
-        etags[number->UnsignedText()] = etag->GetText();
-      }
-    }
+    FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(destination_.name(), access_));
+    return object.object_id == upload_.object_id();
   }
 
   const proto::Destination& destination_;
@@ -200,12 +167,12 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
                                                          access.credentials, {{"uploads", ""}}));
   request.headers.push_back(absl::StrCat(kObjectIdHeader, ": ", upload.object_id()));
   request.is_first_contact = true;
-  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendCheckedRequest(request, access));
+  const auto has_upload_id = [](const HttpResponse& response) {
+    return !FindXmlText(response.body, "UploadId").empty();
+  };
+  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendS3Request(request, has_upload_id, access));
+  FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
   upload.set_upload_id(FindXmlText(response.body, "UploadId"));
-  if (upload.upload_id().empty()) {
-    return absl::FailedPreconditionError("the reply has no UploadId; check AWS_ENDPOINT_URL");
-  }
-  upload.set_has_random_etags(!response.GetHeader("x-amz-server-side-encryption").empty());
   upload.set_has_private_server(response.has_private_server);
   destination.set_part_alignment_bytes(1);
   destination.set_min_part_bytes(kMinPartBytes);
@@ -219,11 +186,9 @@ std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& desti
   return std::make_unique<S3Output>(destination, access);
 }
 
-absl::Status PutS3Object(const std::string& url, std::string_view content,
-                         const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(HttpRequest request,
-                      MakeS3Request("PUT", url, access.credentials, {}, content));
-  return SendCheckedRequest(request, access).status();
+absl::StatusOr<std::optional<StoredParts>> ListS3Parts(const proto::Destination& destination,
+                                                       const StorageAccess& access) {
+  return S3Output(destination, access).ListParts();
 }
 
 }  // namespace flockfork

@@ -15,6 +15,7 @@ namespace flockfork {
 namespace {
 
 constexpr size_t kMinRedactedBytes = 8;  // A shorter secret would match words of a message.
+constexpr int kMaxIncompleteReplyCount = 5;
 
 // The encoding of Signature Version 4. libcurl signs the path and the query as they are given.
 std::string EncodeUrlPart(std::string_view text, bool keeps_slashes = false) {
@@ -95,6 +96,35 @@ absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::
     absl::StrAppend(&request.url, std::exchange(separator, "&"), name, "=", EncodeUrlPart(value));
   }
   return request;
+}
+
+bool HasEtag(const HttpResponse& response) { return !response.GetHeader("etag").empty(); }
+
+bool HasNoContent(const HttpResponse& response) { return response.status_code == 204; }
+
+ReplyCheck RequireXmlRoot(const std::string& name) {
+  return [name](const HttpResponse& response) {
+    tinyxml2::XMLDocument document;
+    return document.Parse(response.body.data(), response.body.size()) == tinyxml2::XML_SUCCESS &&
+           document.FirstChildElement(name.c_str()) != nullptr;
+  };
+}
+
+absl::StatusOr<HttpResponse> SendS3Request(HttpRequest request, const ReplyCheck& is_complete,
+                                           const StorageAccess& access) {
+  const auto is_incomplete = [&is_complete](const HttpResponse& response) {
+    return response.IsSuccess() && FindS3ErrorCode(response).empty() && !is_complete(response);
+  };
+  int incomplete_count = 0;
+  request.is_temporary_error = [&](const HttpResponse& response) {
+    return IsTemporaryS3Error(response) ||
+           (is_incomplete(response) && ++incomplete_count < kMaxIncompleteReplyCount);
+  };
+  FF_ASSIGN_OR_RETURN(HttpResponse response, SendHttpRequest(request, access));
+  if (!is_incomplete(response)) return response;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the reply to %s has status %d, but is empty or malformed; check AWS_ENDPOINT_URL",
+      request.method, response.status_code));
 }
 
 std::string FindS3ErrorCode(const HttpResponse& response) {

@@ -16,6 +16,18 @@ absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::
                                           const proto::StorageCredentials& credentials,
                                           const S3Query& query = {}, std::string_view body = {});
 
+// Tells whether a response with a successful status has all that the request's reply must have.
+using ReplyCheck = std::function<bool(const HttpResponse&)>;
+
+bool HasEtag(const HttpResponse& response);
+bool HasNoContent(const HttpResponse& response);
+// Returns a check for a well-formed document whose root is `name`.
+ReplyCheck RequireXmlRoot(const std::string& name);
+
+// Like SendHttpRequest. Repeats a few times, and then fails, while a reply fails `is_complete`.
+absl::StatusOr<HttpResponse> SendS3Request(HttpRequest request, const ReplyCheck& is_complete,
+                                           const StorageAccess& access);
+
 // Returns a code such as "NoSuchKey", or nothing. A response with status 200 can have one too.
 std::string FindS3ErrorCode(const HttpResponse& response);
 

@@ -17,8 +17,8 @@
 #include "map/resident/remote_parent.h"
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
-#include "storage/destination.h"
 #include "storage/shared_path.h"
+#include "storage/staged_files.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -51,32 +51,18 @@ void DeleteEarlierFiles(const proto::ControllerOrder& order) {
   }
 }
 
-// Returns whether an earlier controller has published the output. Otherwise it no longer can.
-absl::StatusOr<bool> TakeOverOutput(JobRecorder& recorder, const StorageAccess& access) {
-  const std::optional<proto::Destination> destination = recorder.GetDestination();
-  if (!destination.has_value()) return false;
-  const auto successor = TakeOverDestination(*destination, recorder.GetEpoch(), access);
-  if (absl::IsAlreadyExists(successor.status())) return true;
-  if (!absl::IsDataLoss(successor.status())) FF_RETURN_IF_ERROR(successor.status());
-  recorder.RecordDestination(successor.value_or(proto::Destination()));
-  return false;
-}
-
-// Returns whether the output is published. Otherwise it is deleted.
+// Returns whether an earlier controller has published the output, whose staged files then follow.
+// Otherwise all of them are deleted.
 absl::StatusOr<bool> FenceOutput(const proto::JobRecord& record, JobRecorder& recorder,
                                  const StorageAccess& access) {
+  proto::Destination destination = recorder.GetDestination().value_or(proto::Destination());
   // An attached job does not wait for its record before it commits.
-  const bool may_commit = record.artifacts().is_committing() || !record.summary().is_detached();
-  if (may_commit) {
-    FF_ASSIGN_OR_RETURN(const bool is_published, TakeOverOutput(recorder, access));
-    if (is_published) return true;
+  if (record.summary().is_detached() && !record.artifacts().is_committing()) {
+    destination.set_epoch(UINT64_MAX);
+    FF_RETURN_IF_ERROR(AbortDestination(destination, access));
+    destination.Clear();
   }
-  std::optional<proto::Destination> destination = recorder.GetDestination();
-  if (!destination.has_value()) return false;
-  destination->set_epoch(UINT64_MAX);
-  FF_RETURN_IF_ERROR(AbortDestination(*destination, access));
-  // Only the abort fences an upload.
-  return may_commit && destination->has_s3_upload() ? TakeOverOutput(recorder, access) : false;
+  return ResolvePublication(destination, recorder.GetStagedFiles(), access);
 }
 
 int FinishPublishedJob(JobRecorder& recorder) {

@@ -1,5 +1,7 @@
 #include "map/job/command_job_io.h"
 
+#include <iostream>
+
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
 #include "map/checks/independence_check.h"
@@ -9,7 +11,6 @@
 #include "map/job/option_names.h"
 #include "map/job/sample_tasks.h"
 #include "output/output_path.h"
-#include "storage/url.h"
 
 namespace flockfork {
 namespace {
@@ -199,7 +200,7 @@ absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& 
 
 absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
   FF_RETURN_IF_ERROR(queue_.GetStorage().CheckInputs());
-  if (HasTaskFiles()) FF_RETURN_IF_ERROR(output_->PrepareCommit());
+  if (HasTaskFiles()) FF_RETURN_IF_ERROR(output_->FlushOutput());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.CommitFiles());
   // The exit of such a parent waits for the end of the fork's snapshot.
@@ -223,31 +224,28 @@ absl::Status CommandJobIo::CompleteOutput() {
 
 // Replaces no file until all are complete and durable.
 absl::Status CommandJobIo::RenameFiles() {
-  // The output's commit must be a detached job's last step.
-  if (IsUrl(options_.report_path) ||
-      (!options_.report_path.empty() && options_.recorder->IsDetached())) {
-    FF_RETURN_IF_ERROR(WriteWholeOutput(options_.report_path, state_.ReadValue(FormatJobReport),
-                                        queue_.GetStorage().GetAccess()));
-  } else if (!options_.report_path.empty() && !is_report_stream_) {
-    FF_ASSIGN_OR_RETURN(report_, OutputFile::Create(options_.report_path));
-    FF_RETURN_IF_ERROR(report_->Write(state_.ReadValue(FormatJobReport)));
-    FF_RETURN_IF_ERROR(report_->PrepareCommit());
+  if (!options_.report_path.empty() && !is_report_stream_) {
+    FF_RETURN_IF_ERROR(output_->StageFile(options_.report_path, state_.ReadValue(FormatJobReport)));
   }
+  FF_RETURN_IF_ERROR(output_->StageIndex(std::move(index_)));
   FF_RETURN_IF_ERROR(collection_->CommitFiles());
   options_.recorder->RecordCommit(state_.ReadValue(CountWrittenReads),
                                   state_.ReadValue(ComputeJobUsage).cpu_us);
   merged_files_.KeepFiles();
-  FF_RETURN_IF_ERROR(output_->CommitOutput(index_));
+  FF_RETURN_IF_ERROR(output_->CommitOutput());
   queue_.GetStorage().GetLease().DeleteAllFiles();
-  return report_.has_value() ? report_->Commit() : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   const absl::Status error = queue_.WaitForCondition([] { return true; });
   options_.recorder->RecordFailure(UseOptionNames(error));
   if (OutputDriver* const driver = output_driver_) driver->StopOutput();
-  output_->DiscardOutput();
-  if (report_.has_value()) report_->Discard();
+  if (const absl::Status status = output_->DiscardOutput(); !status.ok()) {
+    // The record of a detached job keeps the destination, so that a successor deletes it.
+    if (options_.recorder->IsDetached()) options_.recorder->ExitForRetry(status);
+    std::cerr << absl::StrCat("flockfork: the partial output can remain: ", status.message(), "\n");
+  }
   collection_->DiscardFiles();
   merged_files_.DiscardFiles();
   // The fork would end with the queue, but until then its snapshot holds the program's segments.

@@ -93,7 +93,6 @@ class CommandJobIo final : public JobIo {
 
   const std::unique_ptr<OutputSink> output_;
   OutputIndex index_;
-  std::optional<OutputFile> report_;
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
   const bool is_report_stream_;

@@ -7,7 +7,7 @@
 
 #include "client/job_states.h"
 #include "map/job/job_paths.h"
-#include "storage/destination.h"
+#include "storage/staged_files.h"
 
 namespace flockfork {
 namespace {
@@ -134,8 +134,13 @@ void FinishFailedJob(const MapOptions& options, const JobProgress& progress,
                                            {"cpu_seconds", static_cast<double>(cpu_us) / 1e6}};
     const std::string text =
         report.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
-    WriteWholeOutput(options.report_path, text + "\n", {options.credentials->GetCredentials()})
-        .IgnoreError();
+    // Through the record, a successor fences this report too.
+    FileStager stager(std::bind_front(&JobRecorder::RecordStagedFiles, &recorder));
+    const StorageAccess access{options.credentials->GetCredentials()};
+    if (!stager.StageContent(options.report_path, text + "\n", access).ok() ||
+        !stager.PublishFiles(access).ok()) {
+      DiscardStagedFiles(stager.GetFiles(), access).IgnoreError();
+    }
   }
   recorder.RecordUsage(CountWrittenReads(progress), cpu_us);
   recorder.FinishJob(state, reason);

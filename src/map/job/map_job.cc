@@ -135,6 +135,7 @@ class MapJob {
 absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
                               const ParentFactory& create_parent) {
   FF_RETURN_IF_ERROR(CheckJobPaths(options));
+  SetCleanupCredentials(options.credentials);
   StartCleanupProcess();
   InstallResourceFailureHandlers();
   FF_ASSIGN_OR_RETURN(OutputEncoding encoding, SelectJobEncoding(options));
@@ -147,7 +148,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   auto output = std::make_unique<OutputSink>(
       options.output_path,
       DestinationOptions{options.recorder->GetEpoch(), /*has_index=*/options.is_sorted},
-      options.credentials, std::bind_front(&JobRecorder::RecordDestination, options.recorder));
+      options.credentials, *options.recorder);
   FF_RETURN_IF_ERROR(output->OpenOutput());
   std::move(discard_collection).Cancel();
   // Never destroyed, since its threads can stay blocked until the process exits.

@@ -34,6 +34,15 @@ void FindSeparatedHosts(const JobFileClient& client, proto::TaskSummary::Failure
   }
 }
 
+proto::TaskSummary::Failure DescribeWriteFailure(const absl::Status& error,
+                                                 const proto::Destination& destination) {
+  proto::TaskSummary::Failure failure = DescribeFailure(error, {});
+  // A staging file ends only by a fence, but a server can end an upload by itself.
+  failure.set_is_upload_lost(destination.has_s3_upload() &&
+                             (absl::IsAborted(error) || absl::IsDataLoss(error)));
+  return failure;
+}
+
 }  // namespace
 
 OutputDriver::OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
@@ -242,6 +251,7 @@ void OutputDriver::WritePart(proto::WriteRequest request, bool is_local,
                              SummaryCallback on_finish) {
   *request.mutable_destination() = sink_.GetDestination();
   if (!is_local) {
+    sink_.KeepPartRequest(request, client_);
     proto::TaskInput input;
     *input.mutable_write() = std::move(request);
     return queue_.SubmitTask({TaskKind::kWrite, /*is_urgent=*/true}, SerializeInput(input),
@@ -261,8 +271,9 @@ void OutputDriver::WritePart(proto::WriteRequest request, bool is_local,
                                         request.offset(), *bytes, queue_.GetStorage().GetAccess());
                receipt.ok()) {
       *summary->mutable_receipt() = *receipt;
+      sink_.KeepPartBytes(request, *bytes);
     } else {
-      *summary->mutable_failure() = DescribeFailure(receipt.status(), {});
+      *summary->mutable_failure() = DescribeWriteFailure(receipt.status(), request.destination());
     }
     HandleEvent([&] { on_finish(summary); });
     return absl::OkStatus();
@@ -303,9 +314,14 @@ void OutputDriver::AppendTail(std::vector<proto::PartReceipt> receipts, proto::W
     };
     FF_ASSIGN_OR_RETURN(SharedSummary summary, TryRead(load_tail));
     if (summary == nullptr) {
-      sink_.SetWrittenParts(receipts);
-      FF_RETURN_IF_ERROR(sink_.WriteBytes(*bytes));
-      summary = std::make_shared<proto::TaskSummary>();
+      const auto result = std::make_shared<proto::TaskSummary>();
+      if (const absl::Status status = sink_.SetWrittenParts(receipts); !status.ok()) {
+        *result->mutable_failure() = DescribeWriteFailure(status, sink_.GetDestination());
+        if (!result->failure().is_upload_lost()) return status;
+      } else {
+        FF_RETURN_IF_ERROR(sink_.WriteBytes(*bytes));
+      }
+      summary = result;
     }
     HandleEvent([&] { on_finish(summary); });
     return absl::OkStatus();

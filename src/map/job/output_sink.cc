@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentWriteCount = 4;
 constexpr size_t kCopyBytes = 1 << 20;
+constexpr int kMaxRenewalCount = 3;
 
 }  // namespace
 
@@ -21,32 +22,58 @@ proto::Destination OutputSink::GetDestination() const {
   return destination_;
 }
 
+bool OutputSink::IsCurrentUpload(const proto::Destination& destination) const {
+  return destination.has_s3_upload() &&
+         destination.s3_upload().object_id() == destination_.s3_upload().object_id();
+}
+
+void OutputSink::KeepPartRequest(const proto::WriteRequest& request, const JobFileClient& client) {
+  const absl::MutexLock lock(&mutex_);
+  if (IsCurrentUpload(request.destination())) part_sources_.AddRequest(request, client);
+}
+
+void OutputSink::KeepPartBytes(const proto::WriteRequest& request, std::string_view bytes) {
+  const absl::MutexLock lock(&mutex_);
+  if (IsCurrentUpload(request.destination())) part_sources_.AddBytes(request.part_index(), bytes);
+}
+
+absl::StatusOr<std::string> OutputSink::LoadPart(uint32_t part_index) const {
+  if (last_receipt_.size_bytes() > 0 && part_index == last_receipt_.part_index()) return last_part_;
+  return part_sources_.LoadPart(part_index);
+}
+
+absl::Status OutputSink::RequestRetry(const absl::Status& error) const {
+  return recorder_.IsDetached() ? absl::UnavailableError(error.message()) : error;
+}
+
 absl::Status OutputSink::ReplaceDestination() {
   FF_RETURN_IF_ERROR(AbortDestination(GetDestination(), GetAccess()));
   FF_ASSIGN_OR_RETURN(const proto::Destination destination,
                       BeginDestination(name_, options_, GetAccess()));
-  if (on_begin_) on_begin_(destination);
+  recorder_.RecordDestination(destination);
   absl::ReleasableMutexLock lock(&mutex_);
   destination_ = destination;
   if (!is_discarded_) return absl::OkStatus();
   lock.Release();
-  DiscardOutput();
+  FF_RETURN_IF_ERROR(DiscardOutput());
   return absl::CancelledError();
 }
 
-void OutputSink::SetWrittenParts(std::vector<proto::PartReceipt> receipts) {
+absl::Status OutputSink::SetWrittenParts(std::vector<proto::PartReceipt> receipts) {
   writes_.clear();
   receipts_ = std::move(receipts);
   last_part_.clear();
   last_receipt_.Clear();
   last_part_offset_ = 0;
   for (const proto::PartReceipt& receipt : receipts_) last_part_offset_ += receipt.size_bytes();
+  // At the commit, no task can compute a part again.
+  return RepairParts(GetDestination(), receipts_, std::bind_front(&OutputSink::LoadPart, this),
+                     GetAccess());
 }
 
 absl::Status OutputSink::WriteBytes(std::string_view bytes) {
   if (stream_.has_value()) return stream_->Write(bytes);
-  const proto::Destination destination = GetDestination();
-  const PartLimits limits = PartLimits::FromDestination(destination);
+  const PartLimits limits = PartLimits::FromDestination(GetDestination());
   for (size_t offset = 0; offset < bytes.size(); offset += kCopyBytes) {
     last_part_ += bytes.substr(offset, kCopyBytes);
     const uint32_t part_index = receipts_.size() + writes_.size();
@@ -55,6 +82,8 @@ absl::Status OutputSink::WriteBytes(std::string_view bytes) {
     FF_RETURN_IF_ERROR(WaitForWrites(kMaxConcurrentWriteCount - 1));
     std::string part = std::exchange(last_part_, last_part_.substr(part_bytes));
     part.resize(part_bytes);
+    const proto::Destination destination = GetDestination();
+    if (destination.has_s3_upload()) part_sources_.AddBytes(part_index, part);
     writes_.push_back(std::async(std::launch::async, WritePart, destination, part_index,
                                  last_part_offset_, std::move(part), GetAccess()));
     last_part_offset_ += part_bytes;
@@ -64,42 +93,126 @@ absl::Status OutputSink::WriteBytes(std::string_view bytes) {
 }
 
 absl::Status OutputSink::WaitForWrites(size_t max_unfinished_count) {
-  for (; writes_.size() > max_unfinished_count; writes_.pop_front()) {
-    FF_ASSIGN_OR_RETURN(receipts_.emplace_back(), writes_.front().get());
+  while (writes_.size() > max_unfinished_count) {
+    const absl::StatusOr<proto::PartReceipt> receipt = writes_.front().get();
+    if (!receipt.ok()) return RenewUpload(receipt.status());
+    receipts_.push_back(*receipt);
+    writes_.pop_front();
+  }
+  return absl::OkStatus();
+}
+
+// Copies all parts but the last into a new upload if `error` says that the server has ended this
+// one, as MinIO does after a day.
+absl::Status OutputSink::RenewUpload(const absl::Status& error) {
+  const auto can_renew = [this] {
+    const absl::MutexLock lock(&mutex_);
+    return destination_.has_s3_upload() && !is_discarded_ && ++renewal_count_ <= kMaxRenewalCount;
+  };
+  if (!absl::IsAborted(error) || !can_renew()) return error;
+  const size_t part_count = receipts_.size() + writes_.size();
+  writes_.clear();
+  receipts_.clear();
+  FF_RETURN_IF_ERROR(ReplaceDestination());
+  while (receipts_.size() < part_count) {
+    const absl::StatusOr<std::string> bytes = part_sources_.LoadPart(receipts_.size());
+    if (!bytes.ok()) return RequestRetry(error);
+    FF_ASSIGN_OR_RETURN(const proto::PartReceipt receipt,
+                        WritePart(GetDestination(), receipts_.size(), 0, *bytes, GetAccess()));
+    receipts_.push_back(receipt);
   }
   return absl::OkStatus();
 }
 
 absl::Status OutputSink::RestartOutput() {
   if (stream_.has_value()) return stream_->TruncateFile();
-  SetWrittenParts({});
-  return ReplaceDestination();
+  FF_RETURN_IF_ERROR(SetWrittenParts({}));
+  FF_RETURN_IF_ERROR(ReplaceDestination());
+  part_sources_.ClearSources();
+  return absl::OkStatus();
+}
+
+absl::Status OutputSink::FlushOutput() {
+  return GetDestination().has_s3_upload() ? WaitForWrites(0) : PrepareCommit();
 }
 
 absl::Status OutputSink::PrepareCommit() {
   FF_RETURN_IF_ERROR(WaitForWrites(0));
-  if (last_receipt_.size_bytes() == last_part_.size()) return absl::OkStatus();
-  // Only this process writes the last part, so it can extend it later.
-  FF_ASSIGN_OR_RETURN(last_receipt_, WritePart(GetDestination(), receipts_.size(),
-                                               last_part_offset_, last_part_, GetAccess()));
+  // Only this process writes the last part of a file, so it can extend it later.
+  while (last_receipt_.size_bytes() != last_part_.size()) {
+    const absl::StatusOr<proto::PartReceipt> receipt =
+        WritePart(GetDestination(), receipts_.size(), last_part_offset_, last_part_, GetAccess());
+    if (receipt.ok()) {
+      last_receipt_ = *receipt;
+    } else {
+      FF_RETURN_IF_ERROR(RenewUpload(receipt.status()));
+    }
+  }
   return absl::OkStatus();
 }
 
-absl::Status OutputSink::CommitOutput(const OutputIndex& index) {
-  if (!last_part_.empty()) receipts_.push_back(last_receipt_);
-  if (!stream_.has_value())
-    return CommitDestination(GetDestination(), receipts_, index, GetAccess());
-  if (index.suffix.empty()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::CreateNew(name_ + index.suffix));
-  return file.CommitContent(index.content);
+absl::Status OutputSink::StageFile(const std::string& name, const std::string& content) {
+  return stager_.StageContent(name, content, GetAccess());
 }
 
-void OutputSink::DiscardOutput() {
+absl::Status OutputSink::StageIndex(OutputIndex index) {
+  index_ = std::move(index);
+  if (GetDestination().has_s3_upload()) {
+    FF_RETURN_IF_ERROR(stager_.StageIndex(name_, index_, GetAccess()));
+  }
+  recorder_.RecordStagedFiles(stager_.GetFiles());  // Even none replace those of an earlier epoch.
+  return absl::OkStatus();
+}
+
+absl::Status OutputSink::CommitParts() {
+  if (stream_.has_value()) {
+    if (index_.suffix.empty()) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::CreateNew(name_ + index_.suffix));
+    return file.CommitContent(index_.content);
+  }
+  if (!last_part_.empty()) receipts_.push_back(last_receipt_);
+  const PartLoader load_part = std::bind_front(&OutputSink::LoadPart, this);
+  // A part that the server does not list can be hidden only, so the completion decides.
+  const absl::Status status = RepairParts(GetDestination(), receipts_, load_part, GetAccess());
+  if (!absl::IsDataLoss(status)) FF_RETURN_IF_ERROR(status);
+  FF_RETURN_IF_ERROR(stager_.InvalidateOldIndexes(GetAccess()));
+  return CommitDestination(GetDestination(), receipts_, index_, GetAccess(), load_part);
+}
+
+absl::Status OutputSink::CommitOutput() {
+  const proto::Destination destination = GetDestination();
+  if (!recorder_.IsDetached()) ScheduleResolution(destination, stager_.GetFiles(), GetAccess());
+  may_be_published_ = true;
+  if (const absl::Status status = CommitParts(); !status.ok()) {
+    const absl::StatusOr<bool> is_published = FenceDestination(destination, GetAccess());
+    if (!is_published.ok()) {
+      return RequestRetry(
+          {status.code(), absl::StrCat(status.message(), "; the output may be published: ",
+                                       is_published.status().message())});
+    }
+    may_be_published_ = *is_published;
+    const bool is_upload_lost =
+        destination.has_s3_upload() && (absl::IsDataLoss(status) || absl::IsAborted(status));
+    if (!*is_published) return is_upload_lost ? RequestRetry(status) : status;
+  }
+  if (const absl::Status status = stager_.PublishFiles(GetAccess()); !status.ok()) {
+    return RequestRetry(AddContext(status, "output " + name_ + " is published"));
+  }
+  CancelResolution();
+  return absl::OkStatus();
+}
+
+absl::Status OutputSink::DiscardOutput() {
   {
     const absl::MutexLock lock(&mutex_);
     is_discarded_ = true;
   }
-  AbortDestination(GetDestination(), GetAccess()).IgnoreError();
+  // The cleanup process resolves a commit that may have taken effect.
+  if (may_be_published_) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(AbortDestination(GetDestination(), GetAccess()));
+  FF_RETURN_IF_ERROR(DiscardStagedFiles(stager_.GetFiles(), GetAccess()));
+  CancelResolution();
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -2,28 +2,27 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <deque>
 #include <future>
 
-#include "output/output_file.h"
-#include "storage/credential_source.h"
-#include "storage/destination.h"
+#include "map/job/part_sources.h"
+#include "map/record/job_recorder.h"
+#include "storage/staged_files.h"
 
 namespace flockfork {
 
 // The job's --output, as its controller writes and publishes it: a stream, or a destination whose
-// first parts other hosts may have written. Only GetDestination and DiscardOutput can be concurrent
-// with other calls.
+// first parts other hosts may have written. Only GetDestination, DiscardOutput and the methods that
+// keep parts can be concurrent with other calls.
 class OutputSink {
  public:
-  // `on_begin`, unless it is empty, gets each new destination before its first part.
   OutputSink(std::string name, const DestinationOptions& options,
-             std::shared_ptr<CredentialSource> credentials,
-             std::function<void(const proto::Destination&)> on_begin = {})
+             std::shared_ptr<CredentialSource> credentials, JobRecorder& recorder)
       : name_(std::move(name)),
         options_(options),
         credentials_(std::move(credentials)),
-        on_begin_(std::move(on_begin)) {}
+        recorder_(recorder) {}
 
   absl::Status OpenOutput();
 
@@ -31,35 +30,62 @@ class OutputSink {
   proto::Destination GetDestination() const;
   bool OutlivesProcess() const { return options_.outlives_process; }
 
-  // Makes WriteBytes continue after these parts.
-  void SetWrittenParts(std::vector<proto::PartReceipt> receipts);
+  // These two keep what is needed to repeat another writer's `request`, should S3 lose its part.
+  void KeepPartRequest(const proto::WriteRequest& request, const JobFileClient& client);
+  void KeepPartBytes(const proto::WriteRequest& request, std::string_view bytes);
+
+  // Makes WriteBytes continue after these parts. DataLoss and Aborted ask for RestartOutput.
+  absl::Status SetWrittenParts(std::vector<proto::PartReceipt> receipts);
   absl::Status WriteBytes(std::string_view bytes);
 
   bool CanRestart() const { return !stream_.has_value() || stream_->CanTruncate(); }
   // Discards all bytes and parts, and fences their writers.
   absl::Status RestartOutput();
 
-  // Makes all bytes durable, which can lack space. A job does that for all its files before it
-  // commits the first.
+  // Makes the bytes so far durable, which can lack space. A job does that for all its files before
+  // it commits the first. Omits an upload's last part, which must not get a second content.
+  absl::Status FlushOutput();
+  // Makes all bytes durable. None can follow.
   absl::Status PrepareCommit();
-  // Requires that nothing was written since PrepareCommit.
-  absl::Status CommitOutput(const OutputIndex& index);
-  void DiscardOutput();
+
+  // These two stage a file that is published right after the output, in the order of the calls.
+  absl::Status StageFile(const std::string& name, const std::string& content);
+  absl::Status StageFile(OutputFile& file) { return stager_.StageFile(file); }
+  absl::Status StageIndex(OutputIndex index);
+
+  // Publishes the output, and then the staged files. Requires PrepareCommit and StageIndex. In a
+  // detached job, Unavailable leaves the outcome to a successor.
+  absl::Status CommitOutput();
+  // False until CommitOutput, and if its failure has left the earlier output.
+  bool MayBePublished() const { return may_be_published_; }
+  // Also discards the staged files. Does nothing if the output may be published.
+  absl::Status DiscardOutput();
 
  private:
   StorageAccess GetAccess() const { return {credentials_->GetCredentials()}; }
+  bool IsCurrentUpload(const proto::Destination& destination) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Gives `error` the code that starts a successor, if the job can have one.
+  absl::Status RequestRetry(const absl::Status& error) const;
   absl::Status ReplaceDestination();
   absl::Status WaitForWrites(size_t max_unfinished_count);
+  absl::Status RenewUpload(const absl::Status& error);
+  absl::StatusOr<std::string> LoadPart(uint32_t part_index) const;
+  absl::Status CommitParts();
 
   const std::string name_;
   const DestinationOptions options_;
   const std::shared_ptr<CredentialSource> credentials_;
-  const std::function<void(const proto::Destination&)> on_begin_;
+  JobRecorder& recorder_;
   std::optional<OutputFile> stream_;
+  FileStager stager_{std::bind_front(&JobRecorder::RecordStagedFiles, &recorder_)};
+  OutputIndex index_;
+  PartSources part_sources_;
 
   mutable absl::Mutex mutex_;
   proto::Destination destination_ ABSL_GUARDED_BY(mutex_);
   bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;
+  std::atomic<bool> may_be_published_ = false;
 
   // The parts, in their order: finished, in progress, and the last one.
   std::vector<proto::PartReceipt> receipts_;
@@ -67,6 +93,7 @@ class OutputSink {
   std::string last_part_;
   uint64_t last_part_offset_ = 0;
   proto::PartReceipt last_receipt_;  // For a prefix of last_part_.
+  int renewal_count_ = 0;
 };
 
 }  // namespace flockfork

@@ -11,6 +11,7 @@
 #include "job_files/job_file_client.h"
 #include "output/cleanup_process.h"
 #include "output/output_file.h"
+#include "storage/staged_files.h"
 
 namespace flockfork {
 namespace {
@@ -157,6 +158,34 @@ void JobRecorder::RecordDestination(const proto::Destination& destination) {
   // A successor deletes it from now on, or finishes its commit.
   CancelCleanup(destination.has_s3_upload() ? destination.s3_upload().object_id()
                                             : destination.shared_file().staging_directory().path());
+}
+
+std::vector<std::string> JobRecorder::GetInputVersions() const {
+  const absl::MutexLock lock(&mutex_);
+  return {update_.artifacts().input_versions().begin(), update_.artifacts().input_versions().end()};
+}
+
+void JobRecorder::RecordInputVersions(const std::vector<std::string>& versions) {
+  StoreUpdate([&](JobUpdate& update) {
+    update.mutable_artifacts()->mutable_input_versions()->Assign(versions.begin(), versions.end());
+  });
+}
+
+proto::StagedFiles JobRecorder::GetStagedFiles() const {
+  const absl::MutexLock lock(&mutex_);
+  proto::StagedFiles files;
+  files.ParseFromString(update_.artifacts().staged_files());
+  return files;
+}
+
+void JobRecorder::RecordStagedFiles(const proto::StagedFiles& files) {
+  proto::StagedFiles renames;  // The pool has no storage credentials of an attached job.
+  *renames.mutable_renames() = files.renames();
+  StoreUpdate([&](JobUpdate& update) {
+    update.mutable_artifacts()->set_staged_files(
+        (IsDetached() ? files : renames).SerializeAsString());
+  });
+  if (IsDetached()) CancelStagedFileCleanup(files);  // A successor publishes or discards them.
 }
 
 void JobRecorder::SetSubmitterLock(UniqueFd fd) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/condition_variable.h"
 #include "base/status.h"
@@ -45,6 +46,11 @@ class JobRecorder {
   std::optional<proto::Destination> GetDestination() const;
   // Must follow each BeginDestination, and precede the first part.
   void RecordDestination(const proto::Destination& destination);
+  std::vector<std::string> GetInputVersions() const;
+  void RecordInputVersions(const std::vector<std::string>& versions);
+  proto::StagedFiles GetStagedFiles() const;
+  // Must precede the publication of any of `files`.
+  void RecordStagedFiles(const proto::StagedFiles& files);
   // Must precede CommitDestination.
   void RecordCommit(uint64_t read_count, uint64_t cpu_us);
   // Must precede the cleanup after `error`. A detached controller exits without one if another

@@ -1,0 +1,259 @@
+#include "storage/staged_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/random.h"
+#include "output/cleanup_process.h"
+#include "output/output_path.h"
+#include "storage/s3_object.h"
+#include "storage/url.h"
+
+namespace flockfork {
+namespace {
+
+using proto::StagedFiles;
+using UploadContents = std::map<std::string, std::string>;  // By object ID.
+
+// The cleanup process runs its actions in the order of their keys. This one precedes all paths and
+// object IDs, whose actions delete what it has left.
+constexpr char kResolutionKey[] = "!resolution";
+
+const std::string& GetObjectId(const StagedFiles::Upload& upload) {
+  return upload.destination().s3_upload().object_id();
+}
+
+absl::Status CompleteUpload(const StagedFiles::Upload& upload, const UploadContents& contents,
+                            const StorageAccess& access) {
+  const auto load_part = [&](uint32_t /*part_index*/) -> absl::StatusOr<std::string> {
+    const auto entry = contents.find(GetObjectId(upload));
+    if (entry == contents.end()) return absl::DataLossError("its controller has ended");
+    return entry->second;
+  };
+  return CommitDestination(upload.destination(), {&upload.part(), 1}, {}, access, load_part);
+}
+
+absl::Status RemoveOldIndex(const StagedFiles::OldIndex& index, const StorageAccess& access) {
+  if (!index.has_placeholder()) {
+    // A policy that denies both requests can also hide an absent object.
+    const absl::Status status = DeleteS3Object(index.url(), "", access);
+    return IsHostStorageError(status) ? status : absl::OkStatus();
+  }
+  FF_RETURN_IF_ERROR(AbortDestination(index.backup().destination(), access));
+  FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(index.url(), access));
+  const bool may_be_placeholder =
+      object.state == S3ObjectInfo::kDenied || object.object_id == GetObjectId(index.placeholder());
+  return may_be_placeholder ? DeleteS3Object(index.url(), object.etag, access) : absl::OkStatus();
+}
+
+absl::Status RestoreOldIndex(const StagedFiles::OldIndex& index, const StorageAccess& access) {
+  if (!index.has_placeholder()) return AbortDestination(index.backup().destination(), access);
+  FF_ASSIGN_OR_RETURN(const bool is_replaced,
+                      FenceDestination(index.placeholder().destination(), access));
+  return is_replaced && index.backup().has_part()
+             ? CompleteUpload(index.backup(), {}, access)
+             : AbortDestination(index.backup().destination(), access);
+}
+
+absl::Status RenameStagedFile(const StagedFiles::Rename& file) {
+  // Unlike access(2), open(2) makes an NFS client revalidate its cache.
+  const auto is_consumed = [&file] {
+    return !UniqueFd(open(file.temporary_path().c_str(), O_RDONLY | O_CLOEXEC)).IsValid() &&
+           errno == ENOENT;
+  };
+  if (is_consumed()) return absl::OkStatus();
+  const absl::Status status = ReplaceFile(file.temporary_path(), file.path(),
+                                          {file.index_paths().begin(), file.index_paths().end()});
+  return absl::IsNotFound(status) && is_consumed() ? absl::OkStatus() : status;
+}
+
+// The report is the last file, so that it announces all others.
+absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& contents,
+                            const StorageAccess& access) {
+  if (files.has_index()) FF_RETURN_IF_ERROR(CompleteUpload(files.index(), contents, access));
+  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
+    FF_RETURN_IF_ERROR(
+        AddContext(RemoveOldIndex(index, access), "cannot delete the old index " + index.url()));
+  }
+  for (const StagedFiles::Rename& file : files.renames()) {
+    FF_RETURN_IF_ERROR(RenameStagedFile(file));
+  }
+  for (const StagedFiles::Upload& upload : files.uploads()) {
+    FF_RETURN_IF_ERROR(CompleteUpload(upload, contents, access));
+  }
+  return absl::OkStatus();
+}
+
+void ResolveAbandonedPublication(const std::string& serialized_upload) {
+  proto::AbandonedUpload upload;
+  if (!upload.ParseFromString(serialized_upload)) return;
+  ResolvePublication(upload.destination(), upload.staged_files(), GetCleanupAccess(upload))
+      .IgnoreError();
+}
+
+}  // namespace
+
+void FileStager::UpdateFiles(const std::function<void(StagedFiles&)>& change) {
+  const absl::MutexLock lock(&mutex_);
+  change(files_);
+  on_change_(files_);
+}
+
+StagedFiles FileStager::GetFiles() const {
+  const absl::MutexLock lock(&mutex_);
+  return files_;
+}
+
+UploadContents FileStager::GetContents() const {
+  const absl::MutexLock lock(&mutex_);
+  return contents_;
+}
+
+absl::Status FileStager::StageContent(const std::string& name, const std::string& content,
+                                      const StorageAccess& access) {
+  if (IsS3Url(name)) {
+    return StageUpload(name, content, &StagedFiles::add_uploads, access);
+  }
+  FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(name));
+  absl::Status status = file.Write(content);
+  if (status.ok() && !file.IsStream()) status = StageFile(file);
+  if (!status.ok()) file.Discard();
+  return status;
+}
+
+absl::Status FileStager::StageFile(OutputFile& file) {
+  FF_ASSIGN_OR_RETURN(const PendingRename rename, file.StageCommit());
+  UpdateFiles([&rename](StagedFiles& files) {
+    StagedFiles::Rename& entry = *files.add_renames();
+    entry.set_temporary_path(rename.temporary_path);
+    entry.set_path(rename.path);
+    entry.mutable_index_paths()->Add(rename.index_paths.begin(), rename.index_paths.end());
+  });
+  return absl::OkStatus();
+}
+
+absl::Status FileStager::StageUpload(const std::string& url, const std::string& content,
+                                     const UploadSelector& select_upload,
+                                     const StorageAccess& access) {
+  FF_ASSIGN_OR_RETURN(const proto::Destination destination, BeginDestination(url, {}, access));
+  StagedFiles::Upload* upload = nullptr;
+  UpdateFiles([&](StagedFiles& files) {
+    upload = select_upload(files);
+    *upload->mutable_destination() = destination;
+  });
+  FF_ASSIGN_OR_RETURN(const proto::PartReceipt part, WritePart(destination, 0, 0, content, access));
+  UpdateFiles([&](StagedFiles& /*files*/) { *upload->mutable_part() = part; });
+  const absl::MutexLock lock(&mutex_);
+  contents_[destination.s3_upload().object_id()] = content;
+  return absl::OkStatus();
+}
+
+absl::Status FileStager::StageOldIndex(const std::string& url, bool is_readable,
+                                       const StorageAccess& access) {
+  StagedFiles::OldIndex* index = nullptr;
+  UpdateFiles([&](StagedFiles& files) { (index = files.add_old_indexes())->set_url(url); });
+  if (!is_readable) return absl::OkStatus();
+  // An archived object cannot be read, and needs no backup to be replaced.
+  const absl::StatusOr<std::string> content = ReadS3Object(url, access);
+  if (IsHostStorageError(content.status())) return content.status();
+  if (content.ok()) {
+    const auto select_backup = [index](StagedFiles&) { return index->mutable_backup(); };
+    FF_RETURN_IF_ERROR(StageUpload(url, *content, select_backup, access));
+  }
+  // No program takes this text for an index, and no other object has its ETag.
+  const std::string text = absl::StrFormat(
+      "flockfork is replacing the file of this index (%016x)\n", GenerateRandom<uint64_t>());
+  const auto select_placeholder = [index](StagedFiles&) { return index->mutable_placeholder(); };
+  return StageUpload(url, text, select_placeholder, access);
+}
+
+absl::Status FileStager::StageIndex(const std::string& url, const OutputIndex& index,
+                                    const StorageAccess& access) {
+  const std::string index_url = index.suffix.empty() ? "" : url + index.suffix;
+  std::map<std::string, S3ObjectInfo::State> states;
+  bool can_list_bucket = false;
+  for (const std::string& old_url : ListIndexPaths(url)) {
+    const absl::StatusOr<S3ObjectInfo> object = InspectS3Object(old_url, access);
+    FF_RETURN_IF_ERROR(AddContext(object.status(), "cannot inspect the old index " + old_url));
+    states[old_url] = object->state;
+    can_list_bucket |= object->state == S3ObjectInfo::kAbsent;
+  }
+  for (const auto& [old_url, state] : states) {
+    const bool is_readable = state == S3ObjectInfo::kPresent;
+    const bool is_removed = old_url != index_url;
+    if (is_readable && is_removed) {  // A missing permission must fail the job before its commit.
+      FF_RETURN_IF_ERROR(AddContext(DeleteS3Object(old_url + ".flockfork-probe", "", access),
+                                    "cannot delete the old index " + old_url));
+    }
+    if (is_readable || (state == S3ObjectInfo::kDenied && can_list_bucket && is_removed)) {
+      FF_RETURN_IF_ERROR(StageOldIndex(old_url, is_readable, access));
+    }
+  }
+  if (index_url.empty()) return absl::OkStatus();
+  return StageUpload(index_url, index.content, &StagedFiles::mutable_index, access);
+}
+
+absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) const {
+  const StagedFiles files = GetFiles();
+  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
+    if (!index.has_placeholder()) continue;
+    FF_RETURN_IF_ERROR(CompleteUpload(index.placeholder(), GetContents(), access));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FileStager::PublishFiles(const StorageAccess& access) const {
+  return PublishInOrder(GetFiles(), GetContents(), access);
+}
+
+absl::Status PublishStagedFiles(const StagedFiles& files, const StorageAccess& access) {
+  return PublishInOrder(files, {}, access);
+}
+
+absl::Status DiscardStagedFiles(const StagedFiles& files, const StorageAccess& access) {
+  absl::Status status;
+  for (const StagedFiles::Rename& file : files.renames()) {
+    if (unlink(file.temporary_path().c_str()) == 0 || errno == ENOENT) continue;
+    status.Update(MakeErrnoError("cannot delete the temporary file of %s", file.path()));
+  }
+  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
+    FF_RETURN_IF_ERROR(RestoreOldIndex(index, access));
+  }
+  FF_RETURN_IF_ERROR(AbortDestination(files.index().destination(), access));
+  for (const StagedFiles::Upload& upload : files.uploads()) {
+    FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access));
+  }
+  return status;
+}
+
+absl::StatusOr<bool> ResolvePublication(const proto::Destination& destination,
+                                        const StagedFiles& files, const StorageAccess& access) {
+  FF_ASSIGN_OR_RETURN(const bool is_published, FenceDestination(destination, access));
+  FF_RETURN_IF_ERROR(is_published ? AddContext(PublishStagedFiles(files, access),
+                                               "output " + destination.name() + " is published")
+                                  : DiscardStagedFiles(files, access));
+  return is_published;
+}
+
+void ScheduleResolution(const proto::Destination& destination, const StagedFiles& files,
+                        const StorageAccess& access) {
+  proto::AbandonedUpload upload;
+  *upload.mutable_destination() = destination;
+  *upload.mutable_credentials() = access.credentials;
+  *upload.mutable_staged_files() = files;
+  ScheduleCleanupCall(kResolutionKey, ResolveAbandonedPublication, upload.SerializeAsString());
+}
+
+void CancelResolution() { CancelCleanup(kResolutionKey); }
+
+void CancelStagedFileCleanup(const StagedFiles& files) {
+  for (const StagedFiles::Rename& file : files.renames()) CancelCleanup(file.temporary_path());
+  for (const StagedFiles::Upload& upload : files.uploads()) CancelCleanup(GetObjectId(upload));
+  CancelCleanup(GetObjectId(files.index()));
+  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
+    CancelCleanup(GetObjectId(index.placeholder()));
+    CancelCleanup(GetObjectId(index.backup()));
+  }
+}
+
+}  // namespace flockfork
