@@ -22,7 +22,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
   fastp seqtk
-  glusterfs-client glusterfs-server python3-boto3
+  glusterfs-client glusterfs-server python3-boto3 python3-fusepy
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   curl git isal lz4 man-db zstd

@@ -17,6 +17,7 @@
 #include "process/directory_identity.h"
 #include "process/kernel_time.h"
 #include "process/limits.h"
+#include "process/mount_table.h"
 #include "process/xsave_area.h"
 #include "system/procfs.h"
 
@@ -144,15 +145,35 @@ absl::Status DescribeAddressSpace(pid_t pid, proto::AddressSpace& space) {
   return absl::OkStatus();
 }
 
+// Whether the mounts of `pid` put another file system at the `path` of its working directory.
+bool HasOtherFileSystem(pid_t pid, const std::string& path) {
+  const MountTable mounts(ReadProcFile(pid, "mountinfo").value_or(""));
+  struct statx status {};
+  if (mounts.GetMounts().empty() || !path.starts_with('/') ||
+      statx(AT_FDCWD, GetProcPath(pid, "cwd").c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &status) !=
+          0) {
+    return false;
+  }
+  const MountEntry& mount = mounts.FindMount(path);
+  return mount.id != status.stx_mnt_id &&
+         mount.device != absl::StrCat(status.stx_dev_major, ":", status.stx_dev_minor);
+}
+
 // Whether `path` now leads to another directory than `directory`. Asks no file server.
 bool IsCoveredByMount(pid_t pid, const std::string& path, const DirectoryIdentity& directory) {
   const absl::StatusOr<UniqueFd> root = OpenProcFile(pid, "root", O_PATH);
   if (!root.ok()) return false;
   const open_how how{.flags = O_PATH | O_CLOEXEC,
                      .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS | RESOLVE_CACHED};
-  const UniqueFd file(
-      static_cast<int>(syscall(SYS_openat2, root->Get(), path.c_str(), &how, sizeof how)));
-  return file.IsValid() && ReadDirectoryIdentity(file.Get(), "") != directory;
+  // EAGAIN means that a name is not cached, or that any mount of the machine has just changed.
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    const UniqueFd file(
+        static_cast<int>(syscall(SYS_openat2, root->Get(), path.c_str(), &how, sizeof how)));
+    if (file.IsValid()) return ReadDirectoryIdentity(file.Get(), "") != directory;
+    if (errno != EAGAIN) return false;
+  }
+  return HasOtherFileSystem(pid, path);
 }
 
 absl::Status DescribeFileSystemState(pid_t pid, proto::Descriptor& descriptor) {

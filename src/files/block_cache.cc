@@ -8,6 +8,7 @@
 #include "base/file_io.h"
 #include "base/page.h"
 #include "base/unique_fd.h"
+#include "files/disk_space_watch.h"
 
 namespace flockfork {
 namespace {
@@ -55,6 +56,7 @@ void BlockCache::StoreBlock(uid_t uid, const proto::FileAnswer& answer, const st
   if (!blocks_by_name_.contains(name)) names.push_back(name);
   lock.Release();
   block_added_.NotifyAll();
+  if (!names.empty()) SampleDiskSpace(directory_);
   for (const std::string& evicted_name : names) unlink((directory_ / evicted_name).c_str());
 }
 
@@ -86,13 +88,14 @@ std::optional<std::string> BlockCache::ReadBlock(uid_t uid, const std::string& d
   const auto entry = blocks_by_name_.find(name);
   if (entry == blocks_by_name_.end() || offset > entry->second->size_bytes) return std::nullopt;
   blocks_.splice(blocks_.end(), blocks_, entry->second);
-  const uint64_t size_bytes = std::min(max_bytes, entry->second->size_bytes - offset);
+  std::string data(entry->second->size_bytes, '\0');
   lock.Release();
 
-  std::string data(size_bytes, '\0');
   const UniqueFd file(open((directory_ / name).c_str(), O_RDONLY | O_NOATIME | O_CLOEXEC));
-  const auto read_bytes = ReadFullyAt(file.Get(), offset, std::as_writable_bytes(std::span(data)));
-  if (read_bytes.ok() && *read_bytes == size_bytes) return data;
+  const auto read_bytes = ReadFullyAt(file.Get(), 0, std::as_writable_bytes(std::span(data)));
+  if (read_bytes.ok() && *read_bytes == data.size() && ComputeDigest(data) == digest) {
+    return data.substr(offset, max_bytes);
+  }
   const absl::MutexLock removal_lock(&mutex_);
   ForgetBlock(name);
   return std::nullopt;

@@ -35,7 +35,7 @@ class BlockCache {
   bool HasBlock(uid_t uid, const std::string& digest) { return WaitForBlock(uid, digest, {}); }
   // Returns false if the block is still missing at `deadline`.
   bool WaitForBlock(uid_t uid, const std::string& digest, TimePoint deadline);
-  // Returns at most `max_bytes` of the block, from `offset` on.
+  // Returns at most `max_bytes` of the block, from `offset` on. Forgets a damaged block.
   std::optional<std::string> ReadBlock(uid_t uid, const std::string& digest, uint64_t offset = 0,
                                        uint64_t max_bytes = UINT64_MAX);
 

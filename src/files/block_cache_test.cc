@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "base/page.h"
 #include "base/test_support.h"
 
@@ -50,6 +52,14 @@ TEST_F(BlockCacheTest, TruncatedBlockIsForgotten) {
   resize_file(*std::filesystem::directory_iterator(directory_.GetPath()), 3);
   EXPECT_EQ(cache_.ReadBlock(1, digest), std::nullopt);
   EXPECT_FALSE(cache_.HasBlock(1, digest));
+}
+
+TEST_F(BlockCacheTest, DamagedBlockIsForgottenAndStoredAgain) {
+  const std::string digest = StoreBlock(1, "abcdef");
+  std::ofstream(std::filesystem::directory_iterator(directory_.GetPath())->path()) << "abcdeX";
+  EXPECT_EQ(cache_.ReadBlock(1, digest, /*offset=*/0, /*max_bytes=*/3), std::nullopt);
+  EXPECT_FALSE(cache_.HasBlock(1, digest));
+  EXPECT_EQ(cache_.ReadBlock(1, StoreBlock(1, "abcdef")), "abcdef");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 namespace flockfork {
 
 inline constexpr uint64_t kFileBlockBytes = uint64_t{256} << 10;
+inline constexpr char kAccessAclName[] = "system.posix_acl_access";
 
 // The outcome of a lookup. It refers to an AnswerTable.
 struct FileNode {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/files/file_service.h"
+#include "files/source/detached_readers.h"
 #include "files/source/file_source.h"
 #include "files/source/reader_pool.h"
 #include "images/image_replicas.h"
@@ -34,11 +35,14 @@ absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
   credentials = descriptor.threads(0).credentials();
   // They were valid only in that namespace.
   if (descriptor.confinement().has_user_namespace()) credentials.clear_effective_capabilities();
+  AddUnreachableDirectories(*image.file_roots, *files.mutable_setup());
 
   ReaderPool readers(image.file_roots, descriptor);
   const auto startup_files =
       std::make_shared<StoredFiles>(std::bind_front(&ReaderPool::AnswerQuery, &readers));
-  FileSource(startup_files, descriptor).ReadAnswerLog(/*first_index=*/0);
+  FileSource source(startup_files, descriptor);
+  source.AddMountListings(descriptor);
+  source.ReadAnswerLog(/*first_index=*/0);
   *files.mutable_results() = startup_files->ListResults();
   return files.SerializeAsString();
 }

@@ -24,12 +24,21 @@ struct MountEntry {
   std::vector<std::string> options;  // Of the file system, without "rw" and "ro".
 };
 
-// Two hosts have the same files at a path if one of these is equal and not empty.
+inline constexpr char kAutomountKey[] = "autofs";  // The network key of an unmounted path.
+
+// Identifies the files at a path, on any host.
 struct MountKeys {
+  // Whether a host has mounted an automatic file system depends only on its recent use.
+  bool HasSameFiles(const MountKeys& other) const {
+    if (machine_key == other.machine_key) return true;
+    if (network_key.empty() || other.network_key.empty()) return false;
+    return network_key == other.network_key || network_key == kAutomountKey ||
+           other.network_key == kAutomountKey;
+  }
+
   std::string machine_key;
   std::string network_key;
 };
-inline constexpr char kAutomountKey[] = "autofs";  // The network key of an unmounted path.
 
 // Returns the value for the longest prefix of the absolute `path`, or null.
 template <typename Value>

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import subprocess
 import sys
 import tempfile
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -85,11 +87,32 @@ class EvaluatingFork:
         wait_until(lambda: len(self.inspect_fork()["memory_servers"]) == 2)
 
 
+def assign_boot_ids(pool: LocalPool, host_count: int) -> None:
+    """Restarts each daemon with a boot ID of its own, so that it serves the root directory."""
+    script = """mount -B "$0/boot_id" /proc/sys/kernel/random/boot_id
+        exec "$1" --config "$0/flockforkd.toml"
+    """
+    daemon_path = pool.flockfork_path.with_name("flockforkd")
+    hosts = [f"host{index}" for index in range(host_count)]
+    for host in hosts:
+        directory = pool.directory / host
+        (directory / "boot_id").write_text(f"{uuid.uuid4()}\n")
+        pool.inject_fault(host, "kill-daemon")
+        command: list[Argument] = ["unshare", "-m", "sh", "-ec", script, directory, daemon_path]
+        with open(directory / "log", "a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            pool.start_command("local", "exec", host, "--", *command, **streams)
+    wait_until(lambda: all(pool.read_daemon_log(host).count(" is ready at ") > 1 for host in hosts))
+    wait_until(lambda: [row["state"] for row in pool.read_json("hosts")] == ["ready"] * host_count)
+
+
 @contextlib.contextmanager
 def run_view_pool(
-    run_pool: Callable[..., Any], host_count: int, **options: Any
+    run_pool: Callable[..., Any], host_count: int, has_boot_ids: bool = False, **options: Any
 ) -> Iterator[ViewPool]:
     with tempfile.TemporaryDirectory(prefix="flockfork-view-", dir="/tmp") as name:
         directory = Path(name, "local")
         with run_pool(host_count, host_directory=directory, **options) as pool:
+            if has_boot_ids:
+                assign_boot_ids(pool, host_count)
             yield ViewPool(Site(pool, Path(name)), directory)

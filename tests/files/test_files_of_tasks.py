@@ -93,3 +93,22 @@ def test_task_that_ignores_a_full_disk_fails(run_pool):
         options = [*OPTIONS, "--collect-directory=parts", "--max-attempts=1"]
         result = view.run_flockfork(*MAP, *options, "--", *program, "{}", check=False)
         assert result.returncode == 1 and "data_directory has been full" in result.stderr
+
+
+FULL_DISK_STATEMENTS = {
+    # The read makes the daemon evict cached blocks.
+    "eviction": "os.system('cat ../large >/dev/null; cat /dev/zero >out; cat earlier >&2')",
+    # XFS refuses a write with this much free space.
+    "remainder": "os.system('head -c 3M /dev/zero >spare; cat /dev/zero >out; : >spare')",
+    "truncation": "os.system('cat /dev/zero >spare; seq 9999 >out; sleep 1; : >spare')",
+}
+
+
+@pytest.mark.parametrize("statement", FULL_DISK_STATEMENTS.values(), ids=FULL_DISK_STATEMENTS)
+def test_task_fails_although_its_disk_has_room_again(run_pool, statement):
+    with run_view_pool(run_pool, 3, disk_mib=100, settings={"min_free_disk_mib": 1}) as view:
+        view.run_script(f"{SETUP}; head -c 16M /dev/urandom >large")
+        options = [*OPTIONS, "--collect-directory=parts", "--max-attempts=1"]
+        program = format_program(statement)
+        result = view.run_flockfork(*MAP, *options, "--", *program, "{}", check=False)
+        assert result.returncode == 1 and "data_directory has been full" in result.stderr

@@ -19,9 +19,9 @@ for line in open(sys.argv[1]):
 SERVE = ["serve", "--detach", "files", "--", sys.executable, "-c", SCRIPT, "{}"]
 
 
-def start_job(view, *paths):
-    options = ["--parent=files", "--clones=1", "--clone-hosts=host3", "--allow-split-dependence"]
-    options += ["--host=host2", "--input=-", "--output=-"]
+def start_job(view, *paths, clone_host="host3"):
+    options = ["--parent=files", "--clones=1", f"--clone-hosts={clone_host}"]
+    options += ["--allow-split-dependence", "--host=host2", "--input=-", "--output=-"]
     command = [*AS_USER, view.pool.flockfork_path, "map", *options]
     job = view.pool.start_command("local", "exec", "host2", "--", *command, cwd="/")
     job.stdin.write("".join(f">{path}\nA\n" for path in paths))
@@ -80,3 +80,34 @@ def test_image_of_a_container_is_refused(view):
     sandbox = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", "/mnt"]
     result = view.run_flockfork(*SERVE[:4], *sandbox, *SERVE[4:], check=False)
     assert result.returncode == 1 and "whose mounts end with it" in result.stderr
+
+
+def test_clone_on_the_host_of_the_parent_gets_the_stored_bytes(detached_view):
+    view, pool = detached_view, detached_view.pool
+    assert read_output(start_job(view, "a")) == "a\n"
+    wait_until(lambda: count_complete_stores(pool) > 0)
+    view.run_script("echo changed >a")
+    assert read_output(start_job(view, "a", clone_host="host0")) == "a\n"
+
+
+def test_erased_volume_makes_no_file_absent(run_pool):
+    with run_view_pool(run_pool, 4) as view:
+        view.run_script("mkdir tables; echo old >tables/build")
+        view.run_program("env", "--chdir=/", *AS_USER, view.pool.flockfork_path, *SERVE)
+        view.pool.inject_fault("host0", "wipe")
+        output, errors = start_job(view, view.directory / "tables/build").communicate(timeout=120)
+        assert output == "" and "/tables, or a directory above it, has changed" in errors
+
+
+def test_working_directory_below_one_that_the_user_cannot_search(run_pool):
+    with run_view_pool(run_pool, 4) as view:
+        view.run_script("mkdir -p home/job/ref home/secret/ref; chmod 700 home")
+        view.run_script("cd home; echo a >job/ref/a; echo b >job/ref/b; echo secret >secret/ref/b")
+        view.run_program("env", "--chdir=home/job", *AS_USER, view.pool.flockfork_path, *SERVE)
+        view.pool.inject_fault("host0", "reboot")
+        job = start_job(view, "ref/a", "../secret/ref/b")
+        assert read_output(job) == "a\nPermission denied\n"
+        view.run_script("cd home; mv job old; mv secret job")
+        view.pool.inject_fault("host0", "restart")
+        output, errors = start_job(view, "ref/b").communicate(timeout=120)
+        assert output == "b\n" or (output == "" and "has changed" in errors)

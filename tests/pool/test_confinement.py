@@ -121,8 +121,18 @@ def test_working_directory_below_a_private_one_stays_usable(site):
     assert_results(site, prefix, expected_results, is_root=True)
 
 
-def test_working_directory_is_not_the_mount_that_covers_it(site):
-    script = "cd ../data; mount -nB ../secret ../data"
+@pytest.mark.parametrize(
+    "script",
+    [
+        "cd ../data; mount -nB ../secret ../data",
+        # No name of a new overlay is cached, which gives RESOLVE_CACHED the error of a race.
+        "cd $(mktemp -dp .); chmod 755 .; mkdir -p outer/inner lower/inner empty; top=$PWD;"
+        "echo -n secret >lower/inner/file; cd outer/inner;"
+        "mount -nt overlay -o lowerdir=$top/lower:$top/empty cover $top/outer; unset PWD",
+    ],
+    ids=["cached", "uncached"],
+)
+def test_working_directory_is_not_the_mount_that_covers_it(site, script):
     probe = "read:file"
     command = [*site.format_mount_namespace(script), site.probe_path, probe]
     report = parse_report(site.run_command("run", "--", *command, is_root=True).stdout)

@@ -288,6 +288,9 @@ absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_gue
   }
   const MountTable machine(ReadProcFile(1, "mountinfo").value_or(daemon_text));
   const int root_fd = roots_->directories.at("/").Get();
+  UniqueFd watched_table(fcntl(mount_table_.Get(), F_DUPFD_CLOEXEC, 0));
+  if (!watched_table.IsValid()) return MakeErrnoError("cannot keep the process's mountinfo open");
+  roots_->mount_watch = std::make_shared<MountWatch>(std::move(watched_table), guest);
   for (const auto& [path, mount] : guest.GetMounts()) {
     if (IsSystemPath(path) || std::ranges::count(kWatchedTypes, mount.file_system_type) == 0)
       continue;

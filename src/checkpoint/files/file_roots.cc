@@ -34,6 +34,7 @@ absl::StatusOr<std::shared_ptr<const FileRoots>> RenewFileRoots(const FileRoots&
   WaitForFileClock(ReadClock(CLOCK_REALTIME));
   const auto renewed = std::make_shared<FileRoots>();
   renewed->rename_watch.AddFileSystems(roots.rename_watch);
+  renewed->mount_watch = roots.mount_watch;
   renewed->fork_time_ns = ToNanoseconds(ReadClock(CLOCK_REALTIME_COARSE));
   if (file_time_ns != 0) renewed->BackdateFiles(file_time_ns);
   FF_ASSIGN_OR_RETURN(renewed->mount_namespace, DuplicateIfValid(roots.mount_namespace));

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/unique_fd.h"
+#include "checkpoint/files/mount_watch.h"
 #include "checkpoint/files/rename_watch.h"
 
 namespace flockfork {
@@ -28,6 +29,7 @@ struct FileRoots {
   // By path: the root directory, the working directory and those between them, with O_PATH.
   std::map<std::string, UniqueFd> directories;
   RenameWatch rename_watch;
+  std::shared_ptr<MountWatch> mount_watch;  // Null for a stored image.
 };
 
 // File timestamps come from a clock that advances once a tick. After this wait, a file that was

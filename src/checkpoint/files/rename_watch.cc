@@ -2,17 +2,22 @@
 
 #include <absl/synchronization/mutex.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/fanotify.h>
 #include <sys/stat.h>
 
 #include <cstring>
+#include <thread>
 
+#include "base/thread_start.h"
+#include "base/time.h"
 #include "base/unique_fd.h"
 
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxRenamedDirectoryCount = 65536;
+constexpr size_t kMaxRenamedDirectoryCount = size_t{1} << 20;
+constexpr Duration kDrainInterval = 50ms;
 
 std::string EncodeHandle(const char* bytes) {
   uint32_t handle_bytes = 0;  // The first field of struct file_handle.
@@ -22,12 +27,18 @@ std::string EncodeHandle(const char* bytes) {
 
 }  // namespace
 
-// Has no thread: the events wait in the kernel until a watch starts or is asked.
 class RenameWatch::Group {
  public:
   static Group& GetInstance() {
     static auto* const instance = new Group;
     return *instance;
+  }
+
+  // Without it, the events wait in the kernel until a watch starts or is asked.
+  void StartDrainThread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    if (has_drain_thread_) return;
+    has_drain_thread_ =
+        TryStartThread([this] { std::thread(&Group::DrainEvents, this).detach(); }).ok();
   }
 
   bool MarkFileSystem(int directory_fd, const char* path) const {
@@ -46,12 +57,12 @@ class RenameWatch::Group {
         std::memcpy(&event, next, sizeof event);
         for (RenameWatch* const watch : watches) {
           if ((event.mask & FAN_Q_OVERFLOW) != 0 || event.event_len == sizeof event ||
-              watch->renamed_handles_.size() == kMaxRenamedDirectoryCount) {
+              watch->renamed_handle_hashes_.size() == kMaxRenamedDirectoryCount) {
             watch->has_overflowed_ = true;
             continue;
           }
-          watch->renamed_handles_.insert(
-              EncodeHandle(next + sizeof event + sizeof(fanotify_event_info_fid)));
+          watch->renamed_handle_hashes_.insert(
+              absl::HashOf(EncodeHandle(next + sizeof event + sizeof(fanotify_event_info_fid))));
         }
       }
     }
@@ -61,8 +72,19 @@ class RenameWatch::Group {
   absl::flat_hash_set<RenameWatch*> watches ABSL_GUARDED_BY(mutex);
 
  private:
-  const UniqueFd events_{
-      fanotify_init(FAN_CLASS_NOTIF | FAN_REPORT_FID | FAN_NONBLOCK | FAN_CLOEXEC, O_RDONLY)};
+  [[noreturn]] void DrainEvents() {
+    pthread_setname_np(pthread_self(), "ff-renames");
+    for (pollfd entry{.fd = events_.Get(), .events = POLLIN};; poll(&entry, 1, /*timeout=*/-1)) {
+      std::this_thread::sleep_for(kDrainInterval);
+      const absl::MutexLock lock(&mutex);
+      ReadEvents();
+    }
+  }
+
+  const UniqueFd events_{fanotify_init(
+      FAN_CLASS_NOTIF | FAN_REPORT_FID | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
+      O_RDONLY)};
+  bool has_drain_thread_ ABSL_GUARDED_BY(mutex) = false;
 };
 
 RenameWatch::RenameWatch() {
@@ -86,6 +108,7 @@ void RenameWatch::AddFileSystem(int directory_fd, const std::string& path) {
     return;
   }
   const absl::MutexLock lock(&group.mutex);
+  group.StartDrainThread();
   devices_.insert(status.st_dev);
 }
 
@@ -98,9 +121,9 @@ std::optional<bool> RenameWatch::WasRenamed(dev_t device, const std::string& han
   Group& group = Group::GetInstance();
   const absl::MutexLock lock(&group.mutex);
   group.ReadEvents();
-  if (renamed_handles_.contains(handle)) return true;
-  const bool is_known = !handle.empty() && !has_overflowed_ && devices_.contains(device);
-  return is_known ? std::optional(false) : std::nullopt;
+  if (renamed_handle_hashes_.contains(absl::HashOf(handle))) return true;
+  const bool is_watched = !handle.empty() && devices_.contains(device);
+  return is_watched ? std::optional(has_overflowed_) : std::nullopt;
 }
 
 std::string GetFileHandle(int directory_fd, const char* name) {

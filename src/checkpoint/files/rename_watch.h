@@ -20,7 +20,8 @@ class RenameWatch {
   void AddFileSystem(int directory_fd, const std::string& path);
   void AddFileSystems(const RenameWatch& other);
 
-  // `handle` is a result of GetFileHandle. Returns std::nullopt if the watch cannot tell.
+  // `handle` is a result of GetFileHandle. Returns std::nullopt if the file system is not watched,
+  // and true for all of its directories once events have been lost.
   std::optional<bool> WasRenamed(dev_t device, const std::string& handle) const;
 
  private:
@@ -28,7 +29,7 @@ class RenameWatch {
 
   // Guarded by the group's mutex.
   absl::flat_hash_set<dev_t> devices_;
-  absl::flat_hash_set<std::string> renamed_handles_;
+  absl::flat_hash_set<size_t> renamed_handle_hashes_;
   bool has_overflowed_ = false;
 };
 

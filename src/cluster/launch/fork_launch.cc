@@ -14,6 +14,7 @@
 #include "cluster/provisioning/clone_provisioner.h"
 #include "config/daemon_config.h"
 #include "files/source/reader_pool.h"
+#include "files/view/file_view.h"
 #include "metrics/metrics.h"
 
 namespace flockfork {
@@ -266,7 +267,8 @@ absl::Status ForkLaunch::CheckCancellation() const {
 }
 
 absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
-  const proto::Descriptor& descriptor = *captured_image_->descriptor;
+  proto::Descriptor descriptor = *captured_image_->descriptor;
+  if (captured_image_->is_stored) FF_RETURN_IF_ERROR(ServeUnsharedMounts(descriptor));
   record_.set_pause_us(ToMicroseconds(captured_image_->pause_duration));
   record_.set_image_bytes(CountImageBytes(descriptor.layout()));
 

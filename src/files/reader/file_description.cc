@@ -3,7 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <sys/sysmacros.h>
@@ -11,6 +13,7 @@
 
 #include "checkpoint/files/file_writers.h"
 #include "checkpoint/files/rename_watch.h"
+#include "files/file_lookup.h"
 #include "process/kernel_time.h"
 #include "system/procfs.h"
 
@@ -68,6 +71,18 @@ void ReadUserAttributes(int directory_fd, const char* name, proto::FileAttribute
     AddExtendedAttribute(std::string(attribute_name),
                          std::string(buffer, std::max<ssize_t>(size_bytes, 0)), attributes);
   }
+}
+
+// The view of a clone reports a changed file only when it is opened, and an empty file gets no
+// BLOCK query from a nested clone.
+bool IsEmptiedInEnclosingView(int directory_fd, const char* name,
+                              const proto::FileAttributes& attributes) {
+  if (!S_ISREG(attributes.mode()) || attributes.version().size_bytes() != 0 ||
+      GetFileSystemType(directory_fd) != OVERLAYFS_SUPER_MAGIC) {
+    return false;
+  }
+  const UniqueFd file(openat(directory_fd, name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return !file.IsValid() && errno == ESTALE;
 }
 
 }  // namespace
@@ -128,9 +143,39 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
   } else if (asks_server) {
     DescribeAccess(directory_fd, name.c_str(), attributes);
     ReadUserAttributes(directory_fd, name.c_str(), attributes);
+  } else if (NeedsAcl(attributes)) {
+    attributes.set_has_deferred_acl(true);
+    // See DescribeAccess.
+    if ((status.stx_mode & S_IRWXG) == 0) attributes.set_mode(status.stx_mode | S_IXGRP);
   }
   if (!is_mounted_directory) DescribeChange(directory_fd, name.c_str(), attributes);
+  if (IsEmptiedInEnclosingView(directory_fd, name.c_str(), attributes)) {
+    attributes.set_has_changed(true);
+  }
   return true;
+}
+
+void FileDescriber::DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const {
+  struct statx status {};
+  proto::FileAttributes attributes;
+  if (!ReadFileStatus(directory_fd, "", AT_STATX_DONT_SYNC, status) ||
+      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 ||
+      !DescribeFile(directory_fd, "", attributes) || !NeedsAcl(attributes)) {
+    return;
+  }
+  if (attributes.has_deferred_acl()) DescribeAccess(directory_fd, "", attributes);
+  *answer.mutable_attributes() = std::move(attributes);
+}
+
+// The kernel consults no ACL for the owner, and capabilities override it.
+bool FileDescriber::NeedsAcl(const proto::FileAttributes& attributes) const {
+  const uid_t uid = setup_.credentials().user_ids(kFileSystemIdIndex);
+  return uid != attributes.uid() && uid != 0;
+}
+
+bool FileDescriber::OverridesModes() const {
+  return (setup_.credentials().effective_capabilities() &
+          (CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH))) != 0;
 }
 
 // ACLs, file servers and groups without a mapping can all differ from what the mode says.
@@ -141,12 +186,15 @@ void FileDescriber::DescribeAccess(int directory_fd, const char* name,
   const bool is_member =
       attributes.gid() == credentials.group_ids(kFileSystemIdIndex) ||
       std::ranges::count(credentials.supplementary_groups(), attributes.gid()) > 0;
-  const uint16_t mode_permissions = attributes.mode() >> (is_member ? 3 : 0) & 7;
-  // The kernel consults no ACL for the owner, and capabilities override it.
-  const bool needs_acl = uid != attributes.uid() && uid != 0;
+  const bool is_owner = uid == attributes.uid();
+  const int class_shift = is_member ? 3 : 0;
+  const uint16_t mode_permissions = attributes.mode() >> (is_owner ? 6 : class_shift) & 7;
+  const bool needs_acl = NeedsAcl(attributes);
   uint16_t permissions = 0;
   for (const int permission : {R_OK, W_OK, X_OK}) {
-    if (permission != R_OK && !needs_acl) break;
+    const bool may_lack_search = permission == X_OK && is_owner && S_ISDIR(attributes.mode()) &&
+                                 (mode_permissions & X_OK) == 0;
+    if (permission != R_OK && !needs_acl && !may_lack_search) continue;
     if (faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) == 0) {
       permissions |= permission;
     } else if (errno != EACCES) {
@@ -154,9 +202,15 @@ void FileDescriber::DescribeAccess(int directory_fd, const char* name,
     }
   }
   attributes.set_is_readable((permissions & R_OK) != 0);
-  if (!needs_acl || permissions == mode_permissions) return;
-  AddExtendedAttribute("system.posix_acl_access", EncodeAcl(attributes.mode(), uid, permissions),
-                       attributes);
+  if (needs_acl && permissions != mode_permissions) {
+    AddExtendedAttribute(kAccessAclName, EncodeAcl(attributes.mode(), uid, permissions),
+                         attributes);
+  }
+  // Only the mode can grant the owner more, and the kernel skips the ACL without a group bit.
+  if ((permissions & ~mode_permissions) == 0 || OverridesModes()) return;
+  if (is_owner || (needs_acl && (attributes.mode() & S_IRWXG) == 0)) {
+    attributes.set_mode(attributes.mode() | permissions << (is_owner ? 6 : 3));
+  }
 }
 
 void FileDescriber::DescribeChange(int directory_fd, const char* name,

@@ -23,7 +23,12 @@ class FileDescriber {
   bool DescribeFile(int directory_fd, const std::string& name,
                     proto::FileAttributes& attributes) const;
 
+  // Gives `answer` the attributes of `directory_fd` with their ACL, if DescribeFile defers that.
+  void DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const;
+
  private:
+  bool NeedsAcl(const proto::FileAttributes& attributes) const;
+  bool OverridesModes() const;
   void DescribeAccess(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
   void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
 

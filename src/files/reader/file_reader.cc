@@ -1,6 +1,5 @@
 #include "files/reader/file_reader.h"
 
-#include <dirent.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sys/syscall.h>
@@ -10,6 +9,7 @@
 #include "base/file_io.h"
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
+#include "process/directory_entries.h"
 #include "process/mounts.h"
 
 namespace flockfork {
@@ -84,9 +84,9 @@ absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint
   if (IsKernelFileSystem(directory.Get())) return UniqueFd();
   const proto::InodeVersion actual = GetInodeVersion(status);
   const proto::InodeVersion& expected = query.expected_version();
-  // The open triggers autofs, and overlayfs can renumber a directory.
+  // The open triggers autofs, which has no birth times, and overlayfs can renumber a directory.
   const bool is_same =
-      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+      ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 && expected.birth_time_ns() == 0) ||
       (actual.birth_time_ns() == expected.birth_time_ns() &&
        (actual.inode() == expected.inode() ||
         (GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC &&
@@ -115,52 +115,68 @@ absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
   return absl::OkStatus();
 }
 
+void FileReader::DescribeMountAccess(const std::string& path, proto::FileAnswer& answer) const {
+  if (const auto directory = directories_.find(path); directory != directories_.end()) {
+    return describer_.DescribeMountAccess(directory->second.Get(), answer);
+  }
+  describer_.DescribeMountAccess(OpenPath(path, O_PATH | O_DIRECTORY).Get(), answer);
+}
+
 absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
                                      proto::FileAnswer& answer) const {
-  FF_ASSIGN_OR_RETURN(UniqueFd fd, OpenDirectory(query.path(), O_RDONLY, query));
-  answer.set_error_number(fd.IsValid() ? 0 : EACCES);
-  if (!fd.IsValid()) return absl::OkStatus();
-  const std::unique_ptr<DIR, int (*)(DIR*)> directory(fdopendir(fd.Release()), closedir);
-  if (directory == nullptr) return MakeOpenError(query.path());
+  FF_ASSIGN_OR_RETURN(const UniqueFd directory, OpenDirectory(query.path(), O_RDONLY, query));
+  if (query.kind() == proto::FileQuery::INDEX) DescribeMountAccess(query.path(), answer);
+  answer.set_error_number(directory.IsValid() ? 0 : EACCES);
+  if (!directory.IsValid()) return absl::OkStatus();
 
-  std::map<std::string, std::pair<uint32_t, uint64_t>> types_and_inodes;
+  struct ListedEntry {
+    uint32_t type = DT_UNKNOWN;
+    uint64_t inode = 0;
+    uint32_t listing_index = 0;
+  };
+  std::map<std::string, ListedEntry> entries_by_name;
   for (const auto& [path, directory_fd] : directories_) {
     const std::filesystem::path held_path = path;
     if (path == "/" || held_path.parent_path() != query.path()) continue;
     struct stat status {};
     fstat(directory_fd.Get(), &status);
-    types_and_inodes[held_path.filename()] = {DT_DIR, status.st_ino};
+    entries_by_name[held_path.filename()] = {DT_DIR, status.st_ino};
   }
   size_t size_bytes = 0;
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): the stream is not shared.
-  for (const dirent* entry = nullptr; errno = 0, (entry = readdir(directory.get())) != nullptr;) {
-    const std::string name = entry->d_name;
-    if (name != "." && name != "..")
-      types_and_inodes.try_emplace(name, entry->d_type, entry->d_ino);
-    size_bytes += name.size() + kEntryOverheadBytes;
-    if (query.kind() == proto::FileQuery::INDEX && size_bytes > kMaxIndexBytes) {
-      answer.set_error_number(EOVERFLOW);
-      return absl::OkStatus();
+  uint32_t listed_count = 0;
+  const bool is_index = query.kind() == proto::FileQuery::INDEX;
+  const size_t max_bytes = is_index ? kMaxIndexBytes : kMaxListingBytes;
+  const auto add_entry = [&](const DirectoryEntry& entry) {
+    if (!entry.IsDotEntry()) {
+      entries_by_name.try_emplace(std::string(entry.name), entry.type, entry.inode)
+          .first->second.listing_index = listed_count++;
     }
-    if (size_bytes > kMaxListingBytes) {
-      return absl::OutOfRangeError(absl::StrFormat(
-          "the listing of the served directory %s exceeds %d MiB; put it on a file system that the "
-          "hosts share",
-          query.path(), kMaxListingBytes >> 20));
-    }
+    size_bytes += entry.name.size() + kEntryOverheadBytes;
+    return size_bytes <= max_bytes;
+  };
+  const int directory_fd = directory.Get();
+  if (!VisitDirectoryEntries(directory_fd, add_entry)) return MakeOpenError(query.path());
+  if (size_bytes > max_bytes && is_index) {
+    answer.set_error_number(EOVERFLOW);
+    return absl::OkStatus();
   }
-  if (errno != 0) return MakeOpenError(query.path());
+  if (size_bytes > max_bytes) {
+    return absl::OutOfRangeError(absl::StrFormat(
+        "the listing of the served directory %s exceeds %d MiB; put it on a file system that the "
+        "hosts share",
+        query.path(), kMaxListingBytes >> 20));
+  }
 
-  const int directory_fd = dirfd(directory.get());
   // autofs and many file servers find names that they do not list.
   answer.set_is_exhaustive(GetFileSystemKind(directory_fd) != FileSystemKind::kOther &&
                            faccessat(directory_fd, ".", X_OK, AT_EACCESS) == 0);
-  for (const auto& [name, type_and_inode] : types_and_inodes) {
+  for (const auto& [name, listed_entry] : entries_by_name) {
     proto::FileAnswer::Entry& entry = *answer.add_entries();
     entry.set_name(name);
-    entry.set_type(type_and_inode.first);
-    entry.set_inode(type_and_inode.second);
-    if (types_and_inodes.size() <= kMaxDescribedEntryCount &&
+    entry.set_type(listed_entry.type);
+    entry.set_inode(listed_entry.inode);
+    entry.set_listing_index(listed_entry.listing_index);
+    if (entries_by_name.size() <= kMaxDescribedEntryCount &&
         !DescribeEntry(directory_fd, JoinPath(query.path(), name), *entry.mutable_attributes())) {
       entry.clear_attributes();
     }
@@ -191,6 +207,9 @@ absl::Status FileReader::ReadBlock(const proto::FileQuery& query, proto::FileRes
 }
 
 absl::StatusOr<proto::FileResult> FileReader::AnswerQuery(const proto::FileQuery& query) const {
+  for (const auto& [path, directory] : directories_) {
+    if (!directory.IsValid() && IsWithin(query.path(), path)) return MakeChangedFileError(path);
+  }
   proto::FileResult result;
   if (query.kind() == proto::FileQuery::ATTRIBUTES) {
     FF_RETURN_IF_ERROR(ReadAttributes(query, *result.mutable_answer()));

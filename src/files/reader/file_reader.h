@@ -14,7 +14,7 @@ namespace flockfork {
 // nothing of procfs or sysfs. Changes the working directory.
 class FileReader {
  public:
-  // `directories` are as in FileRoots.
+  // `directories` are as in FileRoots. An invalid descriptor stands for one that has been replaced.
   FileReader(const proto::FileReaderSetup& setup, std::map<std::string, UniqueFd> directories)
       : describer_(setup), directories_(std::move(directories)) {}
 
@@ -32,6 +32,7 @@ class FileReader {
   absl::StatusOr<UniqueFd> OpenDirectory(const std::string& path, uint64_t flags,
                                          const proto::FileQuery& query) const;
   absl::Status ReadAttributes(const proto::FileQuery& query, proto::FileAnswer& answer) const;
+  void DescribeMountAccess(const std::string& path, proto::FileAnswer& answer) const;
   absl::Status ReadEntries(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   absl::Status ReadBlock(const proto::FileQuery& query, proto::FileResult& result) const;
 

@@ -14,6 +14,8 @@
 #include "base/socket_io.h"
 #include "files/answer_table.h"
 #include "files/reader/file_reader.h"
+#include "process/directory_identity.h"
+#include "process/mounts.h"
 #include "protocol/framing.h"
 
 namespace flockfork {
@@ -58,12 +60,26 @@ absl::Status AssumeCredentials(const proto::Credentials& credentials, int user_n
   return absl::OkStatus();
 }
 
+// The user may get only the very directory that the parent had, so any other gives an invalid
+// descriptor.
+UniqueFd OpenUnreachableDirectory(int root_fd,
+                                  const proto::FileReaderSetup::UnreachableDirectory& expected) {
+  UniqueFd directory =
+      OpenWithoutLinks(root_fd, expected.path(), O_PATH | O_DIRECTORY).value_or(UniqueFd());
+  const bool is_same = ReadDirectoryIdentity(directory.Get(), "") ==
+                       DirectoryIdentity{expected.inode(), expected.birth_time_ns()};
+  return is_same ? std::move(directory) : UniqueFd();
+}
+
 absl::Status ServeQueries() {
   proto::FileReaderSetup setup;
   FF_RETURN_IF_ERROR(ReceiveFrame(STDIN_FILENO, setup, kMaxQueryBytes, kIdleTimeout));
   std::map<std::string, UniqueFd> directories;
   for (const std::string& path : setup.directory_paths()) {
     FF_ASSIGN_OR_RETURN(directories[path], ReceiveDescriptor());
+  }
+  for (const auto& directory : setup.unreachable_directories()) {
+    directories[directory.path()] = OpenUnreachableDirectory(directories["/"].Get(), directory);
   }
   UniqueFd user_namespace;
   if (setup.has_user_namespace()) {

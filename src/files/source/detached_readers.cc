@@ -2,12 +2,31 @@
 
 #include <fcntl.h>
 
+#include "process/directory_identity.h"
+#include "process/file_credentials.h"
+#include "process/mounts.h"
+
 namespace flockfork {
 namespace {
 
 constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
+
+void AddUnreachableDirectories(const FileRoots& roots, proto::FileReaderSetup& setup) {
+  for (const auto& [path, directory] : roots.directories) {
+    const DirectoryIdentity identity = ReadDirectoryIdentity(directory.Get(), "");
+    const ScopedFileCredentials user_credentials(setup.credentials());
+    if (!absl::IsPermissionDenied(
+            OpenWithoutLinks(roots.directories.at("/").Get(), path).status())) {
+      continue;
+    }
+    proto::FileReaderSetup::UnreachableDirectory& entry = *setup.add_unreachable_directories();
+    entry.set_path(path);
+    entry.set_inode(identity.inode);
+    entry.set_birth_time_ns(identity.birth_time_ns);
+  }
+}
 
 absl::StatusOr<proto::FileResult> DetachedReaders::AnswerQuery(const proto::FileReaderSetup& setup,
                                                                const proto::FileQuery& query) {
@@ -26,9 +45,7 @@ absl::StatusOr<std::shared_ptr<ReaderPool>> DetachedReaders::GetReaders(
   roots->fork_time_ns = setup.fork_time_ns();
   roots->directories["/"].Reset(open("/", O_PATH | O_CLOEXEC));
   if (!roots->directories["/"].IsValid()) return MakeErrnoError("cannot open the root directory");
-  proto::Descriptor descriptor;
-  *descriptor.add_threads()->mutable_credentials() = setup.credentials();
-  return entry.readers = std::make_shared<ReaderPool>(std::move(roots), descriptor);
+  return entry.readers = std::make_shared<ReaderPool>(std::move(roots), setup);
 }
 
 TimePoint DetachedReaders::EndIdleReaders() {

@@ -7,6 +7,9 @@
 
 namespace flockfork {
 
+// Lists the directories of `roots` that the credentials of `setup` cannot open by path.
+void AddUnreachableDirectories(const FileRoots& roots, proto::FileReaderSetup& setup);
+
 // Reads this host's files for the stored images of parents that have run here. Thread-safe.
 class DetachedReaders {
  public:

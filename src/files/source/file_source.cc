@@ -54,6 +54,14 @@ FileSource::FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descript
     add_path(mount.mount_point(), startup_paths_);
 }
 
+void FileSource::AddMountListings(const proto::Descriptor& descriptor) {
+  for (const proto::Mount& mount : descriptor.mounts()) {
+    if (mount.network_key().empty() && !IsSystemPath(mount.mount_point())) {
+      startup_directories_.push_back(mount.mount_point());
+    }
+  }
+}
+
 uint64_t FileSource::GetViewInode(uint64_t device, uint64_t inode) {
   const absl::MutexLock lock(&mutex_);
   const uint64_t prefix =

@@ -15,6 +15,10 @@ class FileSource {
  public:
   FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descriptor& descriptor);
 
+  // Adds the listings of the local mounts' roots to the start of the log, so that an erased volume
+  // does not pass for an empty one later. Call it before any other function.
+  void AddMountListings(const proto::Descriptor& descriptor);
+
   proto::FileReply AnswerQueries(const proto::FileRequest& request);
   // The log starts with what every clone needs to start and to run programs.
   proto::AnswerLogReply ReadAnswerLog(uint64_t first_index);

@@ -3,6 +3,7 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "base/installation.h"
@@ -10,7 +11,9 @@
 #include "base/socket_pair.h"
 #include "files/answer_table.h"
 #include "files/block_cache.h"
+#include "files/file_lookup.h"
 #include "files/operating_system.h"
+#include "process/mounts.h"
 #include "protocol/framing.h"
 
 namespace flockfork {
@@ -19,6 +22,15 @@ namespace {
 constexpr int kMaxReaderCount = 8;
 constexpr Duration kQueryTimeout = 30s;
 constexpr size_t kMaxResultBytes = size_t{60} << 20;
+
+proto::FileReaderSetup DescribeParent(const proto::Descriptor& descriptor) {
+  proto::FileReaderSetup setup;
+  *setup.mutable_credentials() = descriptor.threads(0).credentials();
+  if (descriptor.confinement().has_user_namespace()) {
+    *setup.mutable_user_namespace() = descriptor.confinement().user_namespace();
+  }
+  return setup;
+}
 
 }  // namespace
 
@@ -66,11 +78,11 @@ class ReaderPool::Reader {
 };
 
 ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
-    : roots_(std::move(roots)) {
-  *setup_.mutable_credentials() = descriptor.threads(0).credentials();
-  if (descriptor.confinement().has_user_namespace()) {
-    *setup_.mutable_user_namespace() = descriptor.confinement().user_namespace();
-  }
+    : ReaderPool(std::move(roots), DescribeParent(descriptor)) {}
+
+ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup)
+    : roots_(std::move(roots)), setup_(std::move(setup)) {
+  setup_.clear_directory_paths();
   for (const auto& [path, fd] : roots_->directories) setup_.add_directory_paths(path);
   setup_.set_fork_time_ns(roots_->fork_time_ns);
 }
@@ -99,6 +111,22 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
   reader_released_.NotifyOne();
 }
 
+absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
+  if (roots_->mount_watch == nullptr || roots_->directories.contains(query.path())) {
+    return absl::OkStatus();
+  }
+  // A mount point itself keeps its name.
+  const std::string path = query.kind() == proto::FileQuery::ATTRIBUTES
+                               ? std::filesystem::path(query.path()).parent_path().native()
+                               : query.path();
+  const auto base = std::find_if(roots_->directories.rbegin(), roots_->directories.rend(),
+                                 [&](const auto& entry) { return IsWithin(path, entry.first); });
+  const absl::StatusOr<bool> has_other_mount =
+      roots_->mount_watch->HasOtherMount(path, base->first);
+  if (!has_other_mount.ok()) return absl::UnavailableError(has_other_mount.status().message());
+  return *has_other_mount ? MakeChangedFileError(query.path()) : absl::OkStatus();
+}
+
 void ReaderPool::ApplyRenameWatch(proto::FileAttributes& attributes) const {
   if (attributes.handle().empty()) return;
   const std::optional<bool> was_renamed =
@@ -116,6 +144,7 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
     return result;
   }
   FF_ASSIGN_OR_RETURN(result, CallReader(query));
+  FF_RETURN_IF_ERROR(CheckMount(query));
   proto::FileAnswer& answer = *result.mutable_answer();
   if (result.has_data()) answer.set_digest(ComputeDigest(result.data()));
   if (answer.has_attributes()) ApplyRenameWatch(*answer.mutable_attributes());

@@ -14,6 +14,8 @@ namespace flockfork {
 class ReaderPool final : public FileOrigin {
  public:
   ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor);
+  // `roots` replaces the directory paths and the fork time of `setup`.
+  ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup);
   ~ReaderPool() override;
 
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
@@ -23,6 +25,7 @@ class ReaderPool final : public FileOrigin {
 
   absl::StatusOr<std::unique_ptr<Reader>> AcquireReader();
   absl::StatusOr<proto::FileResult> CallReader(const proto::FileQuery& query);
+  absl::Status CheckMount(const proto::FileQuery& query) const;
   void ApplyRenameWatch(proto::FileAttributes& attributes) const;
   // A null `reader` has ended.
   void ReleaseReader(std::unique_ptr<Reader> reader);

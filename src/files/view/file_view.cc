@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/random.h"
+#include "files/disk_space_watch.h"
 #include "files/operating_system.h"
 #include "files/view/view_file_system.h"
 #include "system/procfs.h"
@@ -30,6 +31,17 @@ bool NeedsFileSystem(const proto::Descriptor& descriptor, const ViewPlan& plan) 
 }
 
 }  // namespace
+
+absl::Status ServeUnsharedMounts(proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(const MountTable host_mounts, ReadHostMounts());
+  for (proto::Mount& mount : *descriptor.mutable_mounts()) {
+    if (!mount.host_path().empty() &&
+        host_mounts.GetKeys(mount.host_path()).machine_key != mount.machine_key()) {
+      mount.clear_machine_key();
+    }
+  }
+  return absl::OkStatus();
+}
 
 FileView::FileView(const ViewHost& host, FileClient& client) : host_(host), client_(client) {}
 FileView::~FileView() = default;
@@ -99,6 +111,7 @@ absl::StatusOr<std::shared_ptr<ProcessView>> FileView::PrepareProcess(
   if (!policy_.has_value()) policy_ = CreatePolicy();
   policy_->has_private_writes = has_private_writes;
   view->plan = PlanView(descriptor, host_mounts, *policy_);
+  if (!view->plan.empty()) view->disk_space_watch = WatchDiskSpace(host_.layer_directory);
   if (!NeedsFileSystem(descriptor, view->plan)) return view;
   if (file_system_ == nullptr) {
     FF_RETURN_IF_ERROR(FetchStartupAnswers(deadline));

@@ -21,6 +21,10 @@ struct ViewHost {
   std::unique_ptr<ReadHistory> read_history = std::make_unique<ReadHistory>();
 };
 
+// Makes every host serve the local mounts that this host does not share. The host on which a stored
+// image was captured would otherwise give its clones later files than all other hosts do.
+absl::Status ServeUnsharedMounts(proto::Descriptor& descriptor);
+
 // One parent's files as the processes of one host see them. Thread-safe.
 class FileView {
  public:

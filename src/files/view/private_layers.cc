@@ -1,20 +1,13 @@
 #include "files/view/private_layers.h"
 
-#include <sys/statvfs.h>
-
-#include <atomic>
 #include <climits>
 
+#include "files/disk_space_watch.h"
 #include "files/file_lookup.h"
 #include "process/mounts.h"
 
 namespace flockfork {
 namespace {
-
-constexpr uint64_t kMinFreeBytes = uint64_t{1} << 20;
-
-// Of the checks that have found a full disk.
-std::atomic<uint64_t> full_count = 0;
 
 // The paths are relative to the working directory, which has the directories "lower" and `base`.
 absl::StatusOr<UniqueFd> CreateOverlay(const std::string& base, size_t index, UniqueFd& upper) {
@@ -55,17 +48,13 @@ absl::Status VisitDirectory(const PrivateLayers::Layer& layer, int directory_fd,
 }  // namespace
 
 PrivateLayers::PrivateLayers(std::filesystem::path directory)
-    : directory_(std::move(directory)), initial_full_count_(full_count) {}
+    : directory_(std::move(directory)), initial_full_count_(GetFullDiskCount()) {}
 
 absl::Status PrivateLayers::CheckDiskSpace() const {
   for (const Layer& layer : layers_) {
     const int fd = layer.upper_directory.Get();
-    if (struct statvfs space{}; fstatvfs(fd, &space) != 0 ||
-                                space.f_bavail * space.f_frsize < kMinFreeBytes ||
-                                (space.f_files != 0 && space.f_favail == 0)) {
-      ++full_count;
-    }
-    if (full_count == initial_full_count_) continue;
+    SampleDiskSpace(fd);
+    if (GetFullDiskCount() == initial_full_count_) continue;
     if (const auto names = ListDirectory(fd, /*max_count=*/1); !names.ok() || !names->empty()) {
       return absl::ResourceExhaustedError(
           "the host's data_directory has been full, so the process's files can be incomplete");

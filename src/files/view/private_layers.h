@@ -48,8 +48,8 @@ class PrivateLayers {
   // Returns null if no call of MountOverlay has had these arguments.
   const Layer* FindLayer(const std::string& view_path, bool is_served) const;
 
-  // Fails if a write can have got ENOSPC, which some programs ignore. It knows only the times at
-  // which any layers were checked, so call it before their files are deleted.
+  // Fails if a write can have got ENOSPC, which some programs ignore. It knows only the samples
+  // of files/disk_space_watch.h, and adds one, so call it before files of the layers are deleted.
   absl::Status CheckDiskSpace() const;
 
   // Marks the layer of a process with one overlay, so that it can outlast the daemon.

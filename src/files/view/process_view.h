@@ -23,6 +23,7 @@ struct ProcessView {
   UniqueFd served_mount;         // A detached mount of the ViewFileSystem.
   FuseServer* server = nullptr;  // Of that mount.
   PrivateLayers layers;
+  std::shared_ptr<void> disk_space_watch;  // Of the disk of `layers`.
 };
 
 }  // namespace flockfork

@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <numeric>
+
 #include "process/kernel_time.h"
 
 namespace flockfork {
@@ -52,6 +54,14 @@ void SendAttributeValue(fuse_req_t request, const std::string& value, size_t siz
   } else {
     fuse_reply_buf(request, value.data(), value.size());
   }
+}
+
+void SendExtendedAttribute(fuse_req_t request, const proto::FileAttributes& attributes,
+                           std::string_view name, size_t size) {
+  for (const auto& attribute : attributes.extended_attributes()) {
+    if (attribute.name() == name) return SendAttributeValue(request, attribute.value(), size);
+  }
+  fuse_reply_err(request, ENODATA);
 }
 
 // Each call to the network descends by one directory.
@@ -273,16 +283,27 @@ void ViewFileSystem::HandleReaddir(fuse_req_t request, const FileNode& directory
   });
 }
 
+const std::vector<int>& ViewFileSystem::GetListingOrder(const proto::FileAnswer& listing) {
+  const auto [entry, is_new] = listing_orders_.try_emplace(&listing, listing.entries_size());
+  std::vector<int>& order = entry->second;
+  if (!is_new) return order;
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {},
+                           [&](int index) { return listing.entries(index).listing_index(); });
+  return order;
+}
+
 void ViewFileSystem::SendEntries(fuse_req_t request, const FileNode& directory,
                                  const proto::FileAnswer& listing, size_t size, off_t offset) {
   std::string buffer(size, '\0');
   size_t used_bytes = 0;
+  const std::vector<int>& order = GetListingOrder(listing);
   for (; offset < kDotEntryCount + listing.entries_size(); ++offset) {
     const char* name = offset == 0 ? "." : "..";
     fuse_entry_param parameters{
         .attr = {.st_ino = directory.attributes->view_inode(), .st_mode = S_IFDIR}};
     if (offset >= kDotEntryCount) {
-      const auto& entry = listing.entries(static_cast<int>(offset - kDotEntryCount));
+      const auto& entry = listing.entries(order[offset - kDotEntryCount]);
       name = entry.name().c_str();
       parameters.attr = {.st_ino = entry.inode(), .st_mode = DTTOIF(entry.type())};
       if (entry.has_attributes() && listing.query().kind() == proto::FileQuery::INDEX) {
@@ -299,10 +320,14 @@ void ViewFileSystem::SendEntries(fuse_req_t request, const FileNode& directory,
 
 void ViewFileSystem::HandleGetxattr(fuse_req_t request, const FileNode& node, const char* name,
                                     size_t size) {
-  for (const auto& attribute : node.attributes->extended_attributes()) {
-    if (attribute.name() == name) return SendAttributeValue(request, attribute.value(), size);
+  if (!node.attributes->has_deferred_acl() || std::string_view(name) != kAccessAclName) {
+    return SendExtendedAttribute(request, *node.attributes, name, size);
   }
-  fuse_reply_err(request, ENODATA);
+  RunOperation(request, [=, &node](const Fetcher& fetcher) -> absl::StatusOr<Reply> {
+    FF_ASSIGN_OR_RETURN(const proto::FileAnswer* const index,
+                        fetcher(MakeQuery(proto::FileQuery::INDEX, node)));
+    return [=] { SendExtendedAttribute(request, index->attributes(), kAccessAclName, size); };
+  });
 }
 
 void ViewFileSystem::HandleListxattr(fuse_req_t request, const FileNode& node, size_t size) {

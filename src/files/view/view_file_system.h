@@ -51,14 +51,17 @@ class ViewFileSystem {
   void StartPrefetch(std::vector<FilePrefetchPolicy::Batch> batches);
   void StartPrefetch(const std::vector<BlockName>& blocks);
   fuse_entry_param RegisterNode(FileNode node);
+  // Returns the indexes of the entries in the order in which the parent would list them.
+  const std::vector<int>& GetListingOrder(const proto::FileAnswer& listing);
   void SendEntries(fuse_req_t request, const FileNode& directory, const proto::FileAnswer& listing,
                    size_t size, off_t offset);
 
   FileClient& client_;
   ViewUsers& users_;
-  // These four are used only on the server's thread. A node's ID is its index plus 1.
+  // These five are used only on the server's thread. A node's ID is its index plus 1.
   std::deque<FileNode> nodes_;
   absl::flat_hash_map<const proto::FileAttributes*, fuse_ino_t> node_ids_;
+  absl::flat_hash_map<const proto::FileAnswer*, std::vector<int>> listing_orders_;
   FilePrefetchPolicy prefetch_policy_{client_.GetAnswers()};
   ReadPredictor read_predictor_;
   FetchPool fetch_pool_{/*max_thread_count=*/64};

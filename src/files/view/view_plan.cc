@@ -45,13 +45,9 @@ class ViewPlanner {
            (FindHostPath(path) != nullptr && !IsDataPathInSystemDirectory(path));
   }
 
-  // Whether a host has mounted an automatic file system depends only on its recent use.
   bool IsShared(const proto::Mount& mount) const {
-    const MountKeys keys = host_mounts_.GetKeys(mount.host_path());
-    if (keys.machine_key == mount.machine_key()) return true;
-    if (keys.network_key.empty() || mount.network_key().empty()) return false;
-    return keys.network_key == mount.network_key() || keys.network_key == kAutomountKey ||
-           mount.network_key() == kAutomountKey;
+    return host_mounts_.GetKeys(mount.host_path())
+        .HasSameFiles({mount.machine_key(), mount.network_key()});
   }
 
   MountSource SelectSource(const proto::Mount& mount) const {

@@ -164,7 +164,10 @@ class MountRestorer {
     }
     const absl::StatusOr<UniqueFd> file =
         OpenWithoutLinks(served_root_.Get(), mount.mount_point(), O_PATH | O_NOFOLLOW);
-    if (absl::IsNotFound(file.status()) || absl::IsPermissionDenied(file.status())) {
+    // ESTALE is Aborted. An enclosing mount has changed, which fails only the processes that use
+    // it.
+    if (absl::IsNotFound(file.status()) || absl::IsPermissionDenied(file.status()) ||
+        (absl::IsAborted(file.status()) && mount.is_optional())) {
       if (mount.is_optional()) mount.set_is_directory(true);  // For its placeholder.
       return absl::OkStatus();
     }

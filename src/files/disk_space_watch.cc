@@ -1,0 +1,76 @@
+#include "files/disk_space_watch.h"
+
+#include <sys/statvfs.h>
+
+#include <atomic>
+#include <map>
+
+#include "base/step_thread.h"
+
+namespace flockfork {
+namespace {
+
+// XFS refuses a write while 4 MiB are free. The rest is for what is written and deleted between two
+// samples.
+constexpr uint64_t kMarginBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaxMarginDivisor = 16;  // Of the disk's size.
+constexpr Duration kSampleInterval = 10ms;
+
+std::atomic<uint64_t> full_disk_count = 0;
+
+bool IsFull(const struct statvfs& space) {
+  const uint64_t margin_bytes =
+      std::min(kMarginBytes, space.f_blocks * space.f_frsize / kMaxMarginDivisor);
+  return space.f_bavail * space.f_frsize < margin_bytes ||
+         (space.f_files != 0 && space.f_favail == 0);
+}
+
+class DiskSampler {
+ public:
+  static DiskSampler& GetInstance() {
+    static auto* const instance = new DiskSampler;
+    return *instance;
+  }
+
+  void AddWatches(const std::filesystem::path& path, int count) {
+    {
+      const absl::MutexLock lock(&mutex_);
+      if ((watch_counts_[path] += count) == 0) watch_counts_.erase(path);
+    }
+    if (count > 0) thread_.RequestStep();
+  }
+
+ private:
+  TimePoint SampleDisks() {
+    absl::ReleasableMutexLock lock(&mutex_);
+    const std::map<std::filesystem::path, int> watch_counts = watch_counts_;
+    lock.Release();
+    for (const auto& [path, count] : watch_counts) SampleDiskSpace(path);
+    return watch_counts.empty() ? TimePoint::max() : Clock::now() + kSampleInterval;
+  }
+
+  absl::Mutex mutex_;
+  std::map<std::filesystem::path, int> watch_counts_ ABSL_GUARDED_BY(mutex_);
+  StepThread thread_{"ff-disk-space", [this] { return SampleDisks(); }};
+};
+
+}  // namespace
+
+uint64_t GetFullDiskCount() { return full_disk_count; }
+
+void SampleDiskSpace(int fd) {
+  if (struct statvfs space{}; fstatvfs(fd, &space) != 0 || IsFull(space)) ++full_disk_count;
+}
+
+void SampleDiskSpace(const std::filesystem::path& path) {
+  if (struct statvfs space{}; statvfs(path.c_str(), &space) == 0 && IsFull(space)) {
+    ++full_disk_count;
+  }
+}
+
+std::shared_ptr<void> WatchDiskSpace(const std::filesystem::path& path) {
+  DiskSampler::GetInstance().AddWatches(path, 1);
+  return {nullptr, [path](void*) { DiskSampler::GetInstance().AddWatches(path, -1); }};
+}
+
+}  // namespace flockfork
