@@ -39,7 +39,8 @@ def test_container_reaches_a_volume_through_an_unmapped_group(view):
 
 def test_file_server_grants_more_than_the_modes(view):
     view.run_script("mkdir -p export/ref server; echo label >export/ref/file; chmod -R go= export")
-    with view.start_fork(prefix=[*format_mount_namespace(f"{MIRROR} export server"), *AS_USER]) as fork:
+    mounts = format_mount_namespace(f"{MIRROR} export server")
+    with view.start_fork(prefix=[*mounts, *AS_USER]) as fork:
         assert fork.evaluate("Path('server/ref/file').read_text()") == "label\n"
         fork.assert_clone_equals_parent("os.listdir('server')", "os.listdir('export')")
 
