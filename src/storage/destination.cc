@@ -1,5 +1,7 @@
 #include "storage/destination.h"
 
+#include <thread>
+
 #include "base/parallel.h"
 #include "base/sleep.h"
 #include "output/cleanup_process.h"
@@ -46,6 +48,8 @@ absl::Status CheckFormat(const proto::Destination& destination, std::string_view
 void AbortAbandonedUpload(const std::string& serialized_upload) {
   proto::AbandonedUpload upload;
   if (!upload.ParseFromString(serialized_upload)) return;
+  static const TimePoint start_time = Clock::now() + kPartWriteTimeout;
+  std::this_thread::sleep_until(start_time);
   AbortDestination(upload.destination(), GetCleanupAccess(upload)).IgnoreError();
 }
 

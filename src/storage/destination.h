@@ -12,10 +12,15 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "storage/credential_source.h"
 #include "storage/storage_access.h"
 
 namespace flockfork {
+
+// How long the abort of an upload waits for running writes. MinIO stores a part that overlaps the
+// abort, and no request can delete it then.
+inline constexpr Duration kPartWriteTimeout = 2s;
 
 struct DestinationOptions {
   uint64_t epoch = 0;

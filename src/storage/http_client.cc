@@ -19,6 +19,7 @@ namespace {
 using CurlLong = long;  // NOLINT(google-runtime-int)
 
 constexpr Duration kRetryTimeout = 120s;
+constexpr Duration kSlowRequestTimeout = 600s;
 constexpr Duration kFirstContactTimeout = 2s;
 // Doubles after each stall, so that a server that is always slow still succeeds.
 constexpr Duration kFirstStallTimeout = 10s;
@@ -300,8 +301,11 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
     } else {
       const bool is_server_unknown =
           IsConnectionFailure(code) && (request.is_first_contact || transfer.HasNoNetwork());
+      const Duration retry_timeout = request.is_slow && code == CURLE_ABORTED_BY_CALLBACK
+                                         ? kSlowRequestTimeout
+                                         : kRetryTimeout;
       if ((!IsConnectionFailure(code) && !IsInterruption(code)) || transfer.IsRefusedByProxy() ||
-          retry_time > (is_server_unknown ? kFirstContactTimeout : kRetryTimeout)) {
+          retry_time > (is_server_unknown ? kFirstContactTimeout : retry_timeout)) {
         return absl::UnavailableError(transfer.DescribeFailure(code));
       }
       if (code == CURLE_ABORTED_BY_CALLBACK) stall_timeout *= 2;

@@ -41,6 +41,8 @@ struct HttpRequest {
   bool is_s3 = false;  // Is signed if there are keys, and follows no redirect.
   // Nothing shows yet that the server exists, so a failure to connect is hardly repeated.
   bool is_first_contact = false;
+  // The server can work for minutes before it answers, so a stall is repeated for 10 minutes.
+  bool is_slow = false;
   // Receives the body of a successful response, from offset 0 in each attempt. Returning false
   // completes the request.
   std::function<bool(const HttpResponse&, uint64_t offset, std::string_view bytes)> consume_body;

@@ -22,7 +22,10 @@ absl::StatusOr<std::string> ReadS3Object(const std::string& url, const StorageAc
     content += bytes;
     return true;
   };
-  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendS3Request(request, HasEtag, access));
+  const auto is_complete = [](const HttpResponse& response) {
+    return HasEtag(response) && !response.IsDelimitedByClose();
+  };
+  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendS3Request(request, is_complete, access));
   FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
   content.resize(response.body_bytes);
   return content;

@@ -85,7 +85,8 @@ class S3Output final : public DestinationStorage {
   absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
                            const OutputIndex& /*index*/) const override {
     const std::string part_list = FormatPartList(parts);
-    FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeUploadRequest("POST", {}, part_list));
+    FF_ASSIGN_OR_RETURN(HttpRequest request, MakeUploadRequest("POST", {}, part_list));
+    request.is_slow = true;
     const absl::Status status =
         CallUpload(request, RequireXmlRoot("CompleteMultipartUploadResult")).status();
     if (status.ok()) return status;

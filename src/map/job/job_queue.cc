@@ -246,11 +246,13 @@ absl::Status JobQueue::ReceiveTasks() {
   while (true) {
     Handle handle;
     uint64_t generation = 0;
-    FF_RETURN_IF_ERROR(driver_.WaitForQueue([&](const QueueController& queue) {
+    const auto is_attached = [&](const QueueController& queue) {
       generation = queue.GetGeneration().value_or(0);
       if (generation != 0) handle = handle_;
       return generation != 0;
-    }));
+    };
+    const absl::Status error = driver_.WaitForQueue(is_attached);
+    if (!error.ok() && !driver_.ReadQueue(is_attached)) return error;
     ff_task output{};
     size_t capacity_bytes = 0;
     ReceivedTask task;
@@ -258,6 +260,7 @@ absl::Status JobQueue::ReceiveTasks() {
         ff_receive_task_run(handle.get(), &output, &capacity_bytes, &task.run, /*timeout_ms=*/-1);
     const guest::MallocPtr<char> buffer(static_cast<char*>(output.data));
     if (result == 0) break;
+    if (result < 0) FF_RETURN_IF_ERROR(error);
     if (result < 0) task.failure = absl::AbortedError(ff_get_last_error());
     if (result > 0) task.output.assign(buffer.get(), output.size);
     if (result > 0) storage_->GetLease().AddHost(task.run.host_name);
@@ -273,7 +276,9 @@ absl::Status JobQueue::ReceiveTasks() {
         entry = pending_tasks_.extract(*task_id);
       }
     });
-    if (!entry.empty()) entry.mapped().on_finish(std::move(task));
+    if (!entry.empty() && (error.ok() || entry.mapped().task_class.kind == TaskKind::kWrite)) {
+      entry.mapped().on_finish(std::move(task));
+    }
   }
   UpdateCondition([this] { has_received_end_ = true; });
   return absl::OkStatus();

@@ -53,7 +53,8 @@ class JobQueue final : public QueueIo {
 
   // Does not block, and can precede the fork. Unless the job fails or the tasks are closed,
   // `on_finish` runs once, on a thread that it must not block. Tasks finish in any order. They are
-  // equal if they have the same `content_key`, or without one, the same payload.
+  // equal if they have the same `content_key`, or without one, the same payload. A write task
+  // still finishes after the job has failed.
   void SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish,
                   std::string_view content_key = {});
   // Waits for all tasks.

@@ -84,6 +84,9 @@ absl::StatusOr<OutputIndex> OutputDriver::WaitForOutput() {
 
 void OutputDriver::StopOutput() {
   HandleEvent([this] { controller_.StopOutput(absl::CancelledError()); });
+  const absl::MutexLock lock(&mutex_);
+  changed_.WaitUntil(mutex_, Clock::now() + kPartWriteTimeout,
+                     [this] { return running_upload_count_ == 0; });
 }
 
 void OutputDriver::HandleEvent(const std::function<void()>& handle_event) {
@@ -250,6 +253,13 @@ void OutputDriver::RunMergeTask(proto::MergeRequest request, const std::string& 
 void OutputDriver::WritePart(proto::WriteRequest request, bool is_local,
                              SummaryCallback on_finish) {
   *request.mutable_destination() = sink_.GetDestination();
+  if (request.destination().has_s3_upload()) {
+    ++running_upload_count_;
+    on_finish = [this, handle_summary = std::move(on_finish)](SharedSummary summary) {
+      --running_upload_count_;
+      handle_summary(std::move(summary));
+    };
+  }
   if (!is_local) {
     sink_.KeepPartRequest(request, client_);
     proto::TaskInput input;

@@ -18,7 +18,7 @@ class OutputDriver final : private OutputIo {
   absl::Status AddTask(InputTask task);
   // Returns once the sink has all outputs.
   absl::StatusOr<OutputIndex> WaitForOutput();
-  // Starts no further operation.
+  // Starts no further operation, and waits briefly for the running writes to an upload.
   void StopOutput();
 
  private:
@@ -69,6 +69,7 @@ class OutputDriver final : private OutputIo {
   std::deque<TaskPayload> payloads_ ABSL_GUARDED_BY(mutex_);
   std::map<size_t, int> loss_counts_;  // By task.
   std::set<std::string> full_hosts_;
+  size_t running_upload_count_ = 0;
   int max_silent_loss_count_ = 8;
   std::map<std::string, proto::JobFileName> last_run_files_;  // By host.
 };

@@ -59,6 +59,22 @@ absl::Status OutputSink::ReplaceDestination() {
   return absl::CancelledError();
 }
 
+absl::StatusOr<proto::PartReceipt> OutputSink::WriteOwnPart(const proto::Destination& destination,
+                                                            uint32_t part_index, uint64_t offset,
+                                                            std::string_view bytes) {
+  const int added_count = destination.has_s3_upload() ? 1 : 0;
+  {
+    const absl::MutexLock lock(&mutex_);
+    if (is_discarded_) return absl::CancelledError();
+    running_upload_count_ += added_count;
+  }
+  auto receipt = WritePart(destination, part_index, offset, bytes, GetAccess());
+  const absl::MutexLock lock(&mutex_);
+  running_upload_count_ -= added_count;
+  write_finished_.NotifyAll();
+  return receipt;
+}
+
 absl::Status OutputSink::SetWrittenParts(std::vector<proto::PartReceipt> receipts) {
   writes_.clear();
   receipts_ = std::move(receipts);
@@ -84,8 +100,8 @@ absl::Status OutputSink::WriteBytes(std::string_view bytes) {
     part.resize(part_bytes);
     const proto::Destination destination = GetDestination();
     if (destination.has_s3_upload()) part_sources_.AddBytes(part_index, part);
-    writes_.push_back(std::async(std::launch::async, WritePart, destination, part_index,
-                                 last_part_offset_, std::move(part), GetAccess()));
+    writes_.push_back(std::async(std::launch::async, &OutputSink::WriteOwnPart, this, destination,
+                                 part_index, last_part_offset_, std::move(part)));
     last_part_offset_ += part_bytes;
     last_receipt_.Clear();
   }
@@ -118,7 +134,7 @@ absl::Status OutputSink::RenewUpload(const absl::Status& error) {
     const absl::StatusOr<std::string> bytes = part_sources_.LoadPart(receipts_.size());
     if (!bytes.ok()) return RequestRetry(error);
     FF_ASSIGN_OR_RETURN(const proto::PartReceipt receipt,
-                        WritePart(GetDestination(), receipts_.size(), 0, *bytes, GetAccess()));
+                        WriteOwnPart(GetDestination(), receipts_.size(), 0, *bytes));
     receipts_.push_back(receipt);
   }
   return absl::OkStatus();
@@ -141,7 +157,7 @@ absl::Status OutputSink::PrepareCommit() {
   // Only this process writes the last part of a file, so it can extend it later.
   while (last_receipt_.size_bytes() != last_part_.size()) {
     const absl::StatusOr<proto::PartReceipt> receipt =
-        WritePart(GetDestination(), receipts_.size(), last_part_offset_, last_part_, GetAccess());
+        WriteOwnPart(GetDestination(), receipts_.size(), last_part_offset_, last_part_);
     if (receipt.ok()) {
       last_receipt_ = *receipt;
     } else {
@@ -206,6 +222,9 @@ absl::Status OutputSink::DiscardOutput() {
   {
     const absl::MutexLock lock(&mutex_);
     is_discarded_ = true;
+    write_finished_.WaitUntil(
+        mutex_, Clock::now() + kPartWriteTimeout,
+        [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return running_upload_count_ == 0; });
   }
   // The cleanup process resolves a commit that may have taken effect.
   if (may_be_published_) return absl::OkStatus();

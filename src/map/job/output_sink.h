@@ -68,6 +68,9 @@ class OutputSink {
   // Gives `error` the code that starts a successor, if the job can have one.
   absl::Status RequestRetry(const absl::Status& error) const;
   absl::Status ReplaceDestination();
+  absl::StatusOr<proto::PartReceipt> WriteOwnPart(const proto::Destination& destination,
+                                                  uint32_t part_index, uint64_t offset,
+                                                  std::string_view bytes);
   absl::Status WaitForWrites(size_t max_unfinished_count);
   absl::Status RenewUpload(const absl::Status& error);
   absl::StatusOr<std::string> LoadPart(uint32_t part_index) const;
@@ -85,6 +88,8 @@ class OutputSink {
   mutable absl::Mutex mutex_;
   proto::Destination destination_ ABSL_GUARDED_BY(mutex_);
   bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;
+  int running_upload_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  ConditionVariable write_finished_;
   std::atomic<bool> may_be_published_ = false;
 
   // The parts, in their order: finished, in progress, and the last one.
