@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <exception>
@@ -35,8 +36,9 @@ std::vector<std::string> TakeArguments(std::span<char*> arguments) {
     const std::string text = absl::AsciiStrToLower(argument);
     if (text == "--") break;
     const size_t start = std::min(text.find("http://"), text.find("https://"));
+    const size_t user_start = std::min(start, text.find("s3://"));
     const size_t secret_start =
-        text.find('@', start) != std::string::npos ? start : text.find('?', start);
+        text.find('@', user_start) != std::string::npos ? user_start : text.find('?', start);
     if (secret_start != std::string::npos)
       std::fill(argument + secret_start, argument + text.size(), '*');
   }
@@ -60,7 +62,12 @@ int RunCommandLine(int argument_count, char** arguments) {
   try {
     app.parse(TakeArguments({arguments + 1, arguments + argument_count}));
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    const int exit_status = app.exit(error);
+    if (!app.got_subcommand("map") && !app.got_subcommand("run-job")) return exit_status;
+    // A job's threads can still use libraries, such as OpenSSL, whose exit handlers free their
+    // state.
+    std::cout.flush();
+    _exit(exit_status);
   }
   return EXIT_SUCCESS;
 }

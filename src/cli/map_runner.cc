@@ -31,7 +31,7 @@ proto::JobSummary DescribeNewJob(const MapArguments& arguments) {
   summary.set_submitted_unix_us(GetUnixMicroseconds());
   summary.set_job_id(GenerateJobId(summary.submitted_unix_us(), geteuid()));
   summary.set_priority(arguments.priority);
-  summary.set_job_key(arguments.job_key);
+  summary.set_job_key(RedactJobKey(arguments.job_key));
   for (const std::string& input_value : arguments.options.input_values) {
     std::vector<std::string> lanes = SplitLanePaths(input_value);
     std::ranges::transform(lanes, lanes.begin(), RedactUrl);
@@ -66,7 +66,8 @@ absl::Status CheckArguments(MapArguments& arguments, const HostLocation& host) {
   FF_ASSIGN_OR_RETURN(options.credentials, LoadJobCredentials(options));
   const std::string& clone_hosts = arguments.program.launch_options.clone_hosts;
   options.clone_hosts = ResolveCloneHosts(clone_hosts);
-  const bool has_own_parent = !arguments.parent_name.has_value() && !arguments.is_detached;
+  options.has_own_program = !arguments.parent_name.has_value();
+  const bool has_own_parent = options.has_own_program && !arguments.is_detached;
   return MakeOutageRetry(arguments).RunCall([&] {
     return CheckCloneHosts(clone_hosts, has_own_parent ? &host : nullptr,
                            options.fork_options.clone_count);
@@ -134,7 +135,7 @@ absl::StatusOr<int> SubmitDetachedJob(MapArguments& arguments, const HostLocatio
       arguments.options,       summary,
       arguments.job_arguments, host.admin_socket_path,
       host.guest_socket_path,  [&] { return CreateDetachedParent(arguments, host); }};
-  absl::StatusOr<std::string> job_id = FindJobByKey(submission);
+  absl::StatusOr<std::string> job_id = FindJobByKey(submission, arguments.job_key);
   if (!job_id.ok()) arguments.options.report_path.clear();  // It can be the earlier job's.
   FF_RETURN_IF_ERROR(job_id.status());
   if (job_id->empty()) {

@@ -126,6 +126,11 @@ class Transfer {
     if (code == CURLE_ABORTED_BY_CALLBACK) {
       return absl::StrFormat("the server has not answered for %.0f s", ToSeconds(stall_timeout_));
     }
+    // libcurl quotes a proxy that it cannot parse, with its password.
+    if (absl::StartsWith(error_text_.data(), "Unsupported proxy")) {
+      return "http_proxy, https_proxy or all_proxy is not a supported URL; percent-encode its "
+             "password";
+    }
     return error_text_[0] != '\0' ? error_text_.data() : curl_.describe_error(code);
   }
 

@@ -23,6 +23,38 @@ absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const st
   return input->location;
 }
 
+absl::StatusOr<std::string> JobStorage::ConfirmInputVersion(const std::string& name,
+                                                            const std::string* earlier_version) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name));
+  if (!input->fd.IsValid() && !input->url_description.supports_ranges) {
+    return absl::UnavailableError(absl::StrFormat(
+        "input %s has changed into a stream, which has no version", RedactUrl(name)));
+  }
+  proto::Location version = IsUrl(name) ? input->url_description.location : input->file_version;
+  version.clear_name();
+  if (version.has_shared_file()) version.mutable_shared_file()->clear_path();
+  if (earlier_version == nullptr) return version.SerializeAsString();
+
+  proto::Location earlier;
+  earlier.ParseFromString(*earlier_version);
+  if (!IsUrl(name)) {
+    earlier.set_name(name);
+    *earlier.mutable_shared_file()->mutable_path() = input->file_version.shared_file().path();
+    FF_RETURN_IF_ERROR(CheckFileIdentity(earlier, input->fd.Get()));
+  } else if (version.size_bytes() != earlier.size_bytes() || version.etag() != earlier.etag() ||
+             version.last_modified() != earlier.last_modified()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("input %s has changed or been replaced during the job; run the job again",
+                        RedactUrl(name)));
+  }
+  return *earlier_version;
+}
+
+absl::Status JobStorage::CheckInputDescriptor(const std::string& path, int fd) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(path));
+  return input->fd.IsValid() ? CheckFileIdentity(input->file_version, fd) : absl::OkStatus();
+}
+
 absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url) {
   FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url));
   return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });

@@ -38,6 +38,12 @@ class JobStorage {
   // only this process can read the lane, as for a stream, a URL for OpenUrlStream, or a file that
   // the daemon does not accept.
   absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name);
+  // Returns the version of that lane, without names or secrets, for a later controller. Fails if
+  // the lane has none, or another one than `earlier_version`, unless that is null.
+  absl::StatusOr<std::string> ConfirmInputVersion(const std::string& name,
+                                                  const std::string* earlier_version);
+  // Fails if `fd` is not the file that ResolveInput has opened for the lane `path`.
+  absl::Status CheckInputDescriptor(const std::string& path, int fd);
   // Returns whether ResolveInput has returned nothing for any lane.
   bool HasInputWithoutLocation();
 

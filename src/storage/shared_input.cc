@@ -50,6 +50,17 @@ absl::StatusOr<proto::Location> DescribeSharedFile(const std::string& path, int 
   return location;
 }
 
+absl::Status CheckFileIdentity(const proto::Location& location, int fd) {
+  struct stat status {};
+  if (fstat(fd, &status) != 0) return MakeFileError(errno, "cannot open input " + location.name());
+  if (status.st_ino == location.shared_file().inode() && HasSameVersion(location, status)) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(absl::StrFormat(
+      "input %s has changed or been replaced during the job, or is another file on this host",
+      location.name()));
+}
+
 absl::Status CheckFileVersion(const proto::Location& location, int fd) {
   // This refreshes the attributes that a network file system has cached.
   struct statx refreshed_status {};
@@ -67,15 +78,8 @@ absl::Status ReadSharedFile(const proto::Location& location, uint64_t offset,
   const proto::SharedPath& path = location.shared_file().path();
   FF_RETURN_IF_ERROR(CheckSharedMount(path));
   const UniqueFd fd(open(path.path().c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
-  struct stat status {};
-  if (!fd.IsValid() || fstat(fd.Get(), &status) != 0) {
-    return MakeFileError(errno, "cannot open input " + path.path());
-  }
-  if (status.st_ino != location.shared_file().inode() || !HasSameVersion(location, status)) {
-    return absl::UnavailableError(absl::StrFormat(
-        "input %s has changed or been replaced during the job, or is another file on this host",
-        location.name()));
-  }
+  if (!fd.IsValid()) return MakeFileError(errno, "cannot open input " + path.path());
+  FF_RETURN_IF_ERROR(CheckFileIdentity(location, fd.Get()));
   const absl::StatusOr<size_t> byte_count =
       ReadFullyAt(fd.Get(), offset, std::as_writable_bytes(destination));
   FF_RETURN_IF_ERROR(CheckFileVersion(location, fd.Get()));

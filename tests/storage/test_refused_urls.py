@@ -27,3 +27,11 @@ def test_unknown_scheme_reveals_no_secret(shared_pool, tmp_path, scheme):
     error = run_failing_job(shared_pool, tmp_path, f"{scheme}://user:Hidden1@127.0.0.1/a?Hidden1")
     assert f"not '{scheme}://'" in error
     assert "Hidden1" not in error + shared_pool.run_command("jobs", "--json").stdout
+
+
+def test_map_runs_no_exit_handler_of_a_library(shared_pool, tmp_path):
+    """Threads that read a URL can outlive the job, and crash after OpenSSL's cleanup."""
+    environment = shared_pool.environment | {"LD_DEBUG": "files", "no_proxy": "*"}
+    arguments = ("map", "--clones=1", "--input=absent", "--output=out", "--", "cat", "{}")
+    error = shared_pool.run_command(*arguments, cwd=tmp_path, env=environment, check=False).stderr
+    assert "cannot open input" in error and "calling init" in error and "calling fini" not in error

@@ -11,9 +11,11 @@
 #include "base/socket_pair.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/lanes/lane_paths.h"
 #include "genomics/lanes/stored_lane.h"
 #include "genomics/lanes/stream_lane.h"
 #include "genomics/reads/range_decoder.h"
+#include "storage/url_identity.h"
 
 namespace flockfork {
 namespace {
@@ -96,15 +98,17 @@ class BamLane : public LaneFile {
   absl::Status status_;
 };
 
-MateSelection SelectMates(const std::vector<LaneFiles>& lanes_by_input, size_t input_index,
-                          size_t lane_index) {
-  if (lanes_by_input.size() == 1 || lane_index >= lanes_by_input[1 - input_index].size()) {
+using LaneNames = std::vector<std::vector<std::string>>;  // By input.
+
+MateSelection SelectMates(const LaneNames& names, size_t input_index, size_t lane_index) {
+  if (names.size() == 1 || lane_index >= names[1 - input_index].size()) {
     return EncodingRequest::ALL_MATES;
   }
-  const std::string& first_path = lanes_by_input[0][lane_index]->GetPath();
-  const std::string& second_path = lanes_by_input[1][lane_index]->GetPath();
+  const std::string& first_name = names[0][lane_index];
+  const std::string& second_name = names[1][lane_index];
   std::error_code error;
-  if (first_path != second_path && !std::filesystem::equivalent(first_path, second_path, error)) {
+  if (RemoveUrlSignature(first_name) != RemoveUrlSignature(second_name) &&
+      !std::filesystem::equivalent(first_name, second_name, error)) {
     return EncodingRequest::MATES_OF_ONE_KIND;
   }
   return input_index == 0 ? EncodingRequest::FIRST_MATES : EncodingRequest::SECOND_MATES;
@@ -145,7 +149,10 @@ bool IsBamFile(const std::string& path) {
   return lane.ok() && IsBamLane(**lane);
 }
 
-absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input) {
+absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input,
+                                          std::span<const std::string> input_values) {
+  LaneNames names;
+  std::ranges::transform(input_values, std::back_inserter(names), SplitLanePaths);
   BamInputs inputs;
   std::set<std::string> known_lines;
   for (size_t input_index = 0; input_index < lanes_by_input.size(); ++input_index) {
@@ -158,7 +165,7 @@ absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input
       for (const absl::string_view line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
         if (known_lines.emplace(line).second) inputs.read_group_lines.emplace_back(line);
       }
-      const MateSelection mates = SelectMates(lanes_by_input, input_index, lane_index);
+      const MateSelection mates = SelectMates(names, input_index, lane_index);
       lane = ConvertBamLane(std::move(lane), mates);
     }
   }

@@ -15,7 +15,8 @@ struct BamInputs {
 
 // Replaces each BAM lane that can be reopened with a stream of its reads in FASTQ. A file that is
 // the same lane of both inputs gives its first mates to one and its second mates to the other.
-absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input);
+absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input,
+                                          std::span<const std::string> input_values);
 
 // Works as a LaneOpener.
 std::unique_ptr<LaneFile> OpenSequentialLane(const proto::Location& location, uint32_t bam_mates,

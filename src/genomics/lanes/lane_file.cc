@@ -25,6 +25,7 @@ class RegularLane : public LaneFile {
   }
 
   std::optional<uint64_t> GetSize() const override { return initial_status_.st_size; }
+  int GetDescriptor() const { return fd_.Get(); }
 
   absl::StatusOr<size_t> ReadRange(uint64_t offset, std::span<char> buffer) const override {
     FF_ASSIGN_OR_RETURN(const size_t byte_count,
@@ -85,6 +86,8 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenLocatedLane(const std::string& pat
   FF_ASSIGN_OR_RETURN(std::unique_ptr<LaneFile> lane, OpenRegularLane(path));
   FF_ASSIGN_OR_RETURN(const std::optional<proto::Location> location, storage.ResolveInput(path));
   if (!location.has_value()) return lane;
+  FF_RETURN_IF_ERROR(
+      storage.CheckInputDescriptor(path, dynamic_cast<RegularLane&>(*lane).GetDescriptor()));
   if (location->size_bytes() != lane->GetSize()) return AddContext(MakeModifiedFileError(), path);
   lane->SetLocation(*location);
   return lane;

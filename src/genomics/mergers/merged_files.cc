@@ -19,6 +19,16 @@ namespace flockfork {
 namespace fs = std::filesystem;
 using PlannedFile = proto::MergePlan::File;
 
+fs::path SelectMergedPath(const proto::ProgramDescription& program, const fs::path& path,
+                          const MergeOptions& options) {
+  if (options.destinations.contains(path)) return options.destinations.at(path);
+  if (options.file_prefix.has_value() && path.parent_path() != "/dev") {
+    return *options.file_prefix + path.filename().native();
+  }
+  return program.is_resident() && !options.has_own_program ? path
+                                                           : program.working_directory() / path;
+}
+
 std::unique_ptr<FileMerger> CreateMerger(PlannedFile::Format format, const proto::MergePlan& plan) {
   switch (format) {
     case PlannedFile::SAM:
@@ -54,13 +64,11 @@ absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
     return absl::InvalidArgumentError(plan.refusal_reason());
   }
   options_ = std::move(options);
-  has_shared_paths_ = program.is_resident() && !options_.file_prefix.has_value();
+  has_shared_paths_ =
+      program.is_resident() && !options_.has_own_program && !options_.file_prefix.has_value();
   const fs::path working_directory = program.working_directory();
-  const auto get_destination = [&](const fs::path& path) -> fs::path {
-    if (options_.file_prefix.has_value() && path.parent_path() != "/dev") {
-      return *options_.file_prefix + path.filename().native();
-    }
-    return program.is_resident() ? path : working_directory / path;
+  const auto get_destination = [&](const fs::path& path) {
+    return SelectMergedPath(program, path, options_);
   };
   for (const PlannedFile& file : plan.files()) {
     std::error_code error;

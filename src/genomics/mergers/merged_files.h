@@ -17,9 +17,18 @@ struct MergeOptions {
   std::optional<std::string> file_prefix;  // Replaces the directory of each path of the plan.
   bool collects_files = false;  // --collect-directory receives the files that have no merger.
   std::vector<std::string> job_paths;  // The inputs and the other outputs.
+  // Of a detached job: the destination for each path of the plan, and whether the job has stored
+  // its parent itself.
+  std::map<std::string, std::string> destinations;
+  bool has_own_program = false;
   bool has_bam_input = false;
   bool has_read_groups = false;
 };
+
+// Returns the destination of `path`, which is in the program's plan.
+std::filesystem::path SelectMergedPath(const proto::ProgramDescription& program,
+                                       const std::filesystem::path& path,
+                                       const MergeOptions& options);
 
 std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
                                          const proto::MergePlan& plan);

@@ -114,12 +114,13 @@ absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
                                        const MapOptionParser& parse_options) {
   const proto::JobSpec& spec = order.spec();
   umask(spec.umask());
-  // Only merged files have relative paths, and CheckDirectories checks those.
+  // Only a spec without merged_paths can have relative paths.
   std::error_code error;
   std::filesystem::current_path(order.record().summary().working_directory(), error);
   FF_ASSIGN_OR_RETURN(MapOptions options,
                       parse_options({spec.arguments().begin(), spec.arguments().end()}));
   FF_RETURN_IF_ERROR(CheckDirectories(order, options));
+  FF_RETURN_IF_ERROR(RestoreJobPaths(order, options));
   proto::StorageCredentials credentials;
   credentials.ParseFromString(spec.storage_credentials());
   options.credentials = std::make_shared<CredentialSource>(credentials);

@@ -1,11 +1,13 @@
 #include "map/detached/submission.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include "genomics/lanes/lane_paths.h"
-#include "map/detached/shared_paths.h"
+#include "genomics/mergers/merged_files.h"
+#include "map/detached/path_resolver.h"
 #include "map/job/direct_access.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
@@ -13,28 +15,30 @@
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
 #include "storage/url.h"
+#include "storage/url_identity.h"
 
 namespace flockfork {
 namespace {
 
-std::string MakeAbsolute(const std::string& name) {
-  return name.empty() || IsUrl(name) ? name : std::filesystem::absolute(name).string();
+// Returns the first 16 bytes of the SHA-256.
+std::string HashText(const std::string& text) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return {digest.begin(), digest.begin() + digest.size() / 2};
 }
 
-std::string NormalizeName(const std::string& name) {
-  return IsUrl(name) ? RedactUrl(name)
-                     : std::filesystem::path(MakeAbsolute(name)).lexically_normal().string();
-}
-
-std::vector<std::string> ListPathArguments(const MapOptions& options,
-                                           std::string (*convert)(const std::string&)) {
-  std::vector<std::string> arguments = {"--output=" + convert(options.output_path)};
+std::string HashNames(const MapOptions& options, std::string (*convert_url)(const std::string&)) {
+  const auto normalize_name = [&](const std::string& name) -> std::string {
+    if (name.empty() || IsUrl(name)) return convert_url(name);
+    return std::filesystem::absolute(name).lexically_normal();
+  };
+  std::string text = "--output=" + normalize_name(options.output_path);
   for (const std::string& input_value : options.input_values) {
     std::vector<std::string> lanes = SplitLanePaths(input_value);
-    std::ranges::transform(lanes, lanes.begin(), convert);
-    arguments.push_back("--input=" + absl::StrJoin(lanes, ","));
+    std::ranges::transform(lanes, lanes.begin(), normalize_name);
+    absl::StrAppend(&text, "\n--input=", absl::StrJoin(lanes, ","));
   }
-  return arguments;
+  return HashText(text);
 }
 
 proto::JobCall MakeCall(const DetachedSubmission& submission) {
@@ -42,11 +46,12 @@ proto::JobCall MakeCall(const DetachedSubmission& submission) {
   call.set_operation(proto::JobCall::SUBMIT);
   *call.mutable_summary() = submission.summary;
   if (submission.summary.job_key().empty()) return call;
-  const std::string text =
-      absl::StrJoin(ListPathArguments(submission.options, NormalizeName), "\n");
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  call.mutable_summary()->set_path_digest(digest.data(), digest.size() / 2);
+  // Stored records can have only the first hash, which ignores queries.
+  std::string& digest = *call.mutable_summary()->mutable_path_digest();
+  digest = HashNames(submission.options, RedactUrl);
+  if (std::ranges::any_of(ListLanePaths(submission.options), IsHttpUrl)) {
+    digest += HashNames(submission.options, RemoveUrlSignature);
+  }
   return call;
 }
 
@@ -68,52 +73,73 @@ absl::Status CheckFiles(const DetachedSubmission& submission, const MapOptions& 
   return absl::OkStatus();
 }
 
-std::vector<std::string> ListMergedPaths(const MapOptions& options, const proto::MergePlan& plan) {
-  std::vector<std::string> paths;
-  const auto add_path = [&](const std::filesystem::path& path) {
-    if (path.parent_path() == "/dev") return;
-    paths.push_back(options.file_prefix ? *options.file_prefix + path.filename().native()
-                                        : path.native());
-  };
-  for (const auto& file : plan.files()) add_path(file.path());
-  for (const auto& file : plan.read_files()) add_path(file.path());
-  return paths;
-}
-
-absl::StatusOr<proto::JobSpec> MakeSpec(const DetachedSubmission& submission,
-                                        std::vector<std::string> names) {
+absl::Status AddArguments(const DetachedSubmission& submission, JobPathResolver& resolver,
+                          proto::JobSpec& spec) {
   const MapOptions& options = submission.options;
-  proto::JobSpec spec;
+  FF_ASSIGN_OR_RETURN(const std::string output_path,
+                      resolver.ResolveOutput(options.output_path, options.is_sorted));
+  spec.add_arguments("--output=" + output_path);
+  bool has_url = IsUrl(options.output_path) || IsUrl(options.report_path);
+  for (const std::string& input_value : options.input_values) {
+    std::vector<std::string> lanes = SplitLanePaths(input_value);
+    for (std::string& lane : lanes) {
+      has_url |= IsUrl(lane);
+      FF_ASSIGN_OR_RETURN(lane, resolver.ResolveInput(lane));
+    }
+    spec.add_arguments("--input=" + absl::StrJoin(lanes, ","));
+  }
+  if (!options.report_path.empty()) {
+    FF_ASSIGN_OR_RETURN(const std::string report_path,
+                        resolver.ResolveOutput(options.report_path, /*has_index=*/false));
+    spec.add_arguments("--report=" + report_path);
+  }
+  spec.mutable_arguments()->Add(submission.arguments.begin(), submission.arguments.end());
+  if (has_url) spec.mutable_storage_credentials();
   const mode_t mask = umask(S_IRWXG | S_IRWXO);
   umask(mask);
   spec.set_umask(mask);
-  std::vector<std::string> arguments = ListPathArguments(options, MakeAbsolute);
-  if (!options.report_path.empty()) {
-    arguments.push_back("--report=" + MakeAbsolute(options.report_path));
-    names.push_back(options.report_path);
-  }
-  spec.mutable_arguments()->Add(arguments.begin(), arguments.end());
-  spec.mutable_arguments()->Add(submission.arguments.begin(), submission.arguments.end());
+  return absl::OkStatus();
+}
 
-  std::ranges::move(ListLanePaths(options), std::back_inserter(names));
-  names.push_back(options.output_path);
-  if (std::erase_if(names, IsUrl) > 0) {
-    spec.set_storage_credentials(options.credentials->GetCredentials().SerializeAsString());
+absl::Status AddMergedPaths(const MapOptions& options, const proto::ProgramDescription& program,
+                            JobPathResolver& resolver, proto::JobSpec& spec) {
+  spec.set_has_own_program(options.has_own_program);
+  std::vector<std::filesystem::path> planned_paths;
+  for (const auto& file : program.merge_plan().files()) planned_paths.emplace_back(file.path());
+  for (const auto& file : program.merge_plan().read_files())
+    planned_paths.emplace_back(file.path());
+  for (const std::filesystem::path& planned_path : planned_paths) {
+    if (planned_path.parent_path() == "/dev") continue;
+    FF_ASSIGN_OR_RETURN(
+        const std::string destination,
+        resolver.ResolveMergedFile(SelectMergedPath(
+            program, planned_path,
+            {.file_prefix = options.file_prefix, .has_own_program = options.has_own_program})));
+    proto::JobSpec::MergedPath& path = *spec.add_merged_paths();
+    path.set_planned_path(planned_path);
+    path.set_destination(destination);
   }
-  std::set<uint64_t> directory_inodes;
-  for (const std::string& name : names) {
-    FF_ASSIGN_OR_RETURN(const proto::JobPath path, DescribeJobPath(name));
-    if (directory_inodes.insert(path.directory_inode()).second) *spec.add_paths() = path;
-  }
-  return spec;
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::StatusOr<std::string> FindJobByKey(const DetachedSubmission& submission) {
-  if (submission.summary.job_key().empty()) return "";
-  absl::StatusOr<std::string> job_id = SendSubmission(submission, MakeCall(submission));
-  return absl::IsNotFound(job_id.status()) ? "" : std::move(job_id);
+std::string RedactJobKey(const std::string& key) {
+  const std::string redacted_key = RedactUrl(key);
+  if (redacted_key == key) return key;
+  return absl::StrCat(redacted_key, "#", absl::BytesToHexString(HashText(RemoveUrlSignature(key))));
+}
+
+absl::StatusOr<std::string> FindJobByKey(const DetachedSubmission& submission,
+                                         const std::string& given_key) {
+  if (given_key.empty()) return "";
+  proto::JobCall call = MakeCall(submission);
+  for (const std::string& key : std::set{submission.summary.job_key(), given_key}) {
+    call.mutable_summary()->set_job_key(key);
+    absl::StatusOr<std::string> job_id = SendSubmission(submission, call);
+    if (!absl::IsNotFound(job_id.status())) return job_id;
+  }
+  return "";
 }
 
 absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& submission) {
@@ -128,6 +154,10 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
   FF_RETURN_IF_ERROR(CheckFiles(submission, options));
 
   PreparedSubmission prepared{MakeCall(submission)};
+  proto::JobSpec& spec = *prepared.call.mutable_spec();
+  JobPathResolver resolver(AdminClient({submission.admin_socket_path}),
+                           submission.guest_socket_path, spec);
+  FF_RETURN_IF_ERROR(AddArguments(submission, resolver, spec));
   FF_ASSIGN_OR_RETURN(prepared.parent, submission.create_parent());
   const StoreOutageRetry retry(options.fork_attributes.queue_timeout_ms * 1ms);
   FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program,
@@ -138,13 +168,11 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
         "--detach`");
   }
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program, options));
-  const std::vector<std::string> merged_paths = ListMergedPaths(options, program.merge_plan());
-  for (const std::string& path : merged_paths) {
-    FF_RETURN_IF_ERROR(CheckDirectAccess({.output_path = path},
-                                         AdminClient({submission.admin_socket_path}),
-                                         submission.guest_socket_path, /*is_detached=*/true));
+  FF_RETURN_IF_ERROR(AddMergedPaths(options, program, resolver, spec));
+  // Keys can have been renewed while the program has loaded its index.
+  if (spec.has_storage_credentials()) {
+    spec.set_storage_credentials(options.credentials->GetCredentials().SerializeAsString());
   }
-  FF_ASSIGN_OR_RETURN(*prepared.call.mutable_spec(), MakeSpec(submission, merged_paths));
   prepared.call.set_image_id(prepared.parent->GetImageId());
   proto::JobDemand& demand = *prepared.call.mutable_demand();
   demand.set_clone_count(options.fork_options.clone_count);

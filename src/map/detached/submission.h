@@ -17,8 +17,13 @@ struct DetachedSubmission {
   std::function<absl::StatusOr<std::shared_ptr<RemoteParent>>()> create_parent;
 };
 
-// Returns the ID of the job that has the submission's key, or an empty string.
-absl::StatusOr<std::string> FindJobByKey(const DetachedSubmission& submission);
+// Returns the key for a job's record, in which a hash replaces the secrets of a URL.
+std::string RedactJobKey(const std::string& key);
+
+// Returns the ID of the job that has the submission's key, or an empty string. A stored record can
+// also have `given_key`, which is that key before its redaction.
+absl::StatusOr<std::string> FindJobByKey(const DetachedSubmission& submission,
+                                         const std::string& given_key);
 
 struct PreparedSubmission {
   proto::JobCall call;

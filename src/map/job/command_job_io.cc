@@ -70,7 +70,7 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
 
 absl::Status CommandJobIo::StartMerge() {
   MergeOptions options{options_.file_prefix, options_.collection_path.has_value(),
-                       ListLanePaths(options_)};
+                       ListLanePaths(options_), options_.merged_paths, options_.has_own_program};
   std::ranges::move(ListWrittenPaths(options_), std::back_inserter(options.job_paths));
   const BamInputs& bam_inputs = input_.GetBamInputs();
   options.has_bam_input = bam_inputs.has_bam_lane;

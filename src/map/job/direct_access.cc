@@ -96,4 +96,11 @@ absl::Status CheckDirectAccess(const MapOptions& options, const AdminClient& cli
   return check.CheckOutput(options.report_path);
 }
 
+absl::Status CheckDetachedOutput(const std::string& path, const AdminClient& client,
+                                 const std::string& guest_socket_path) {
+  return DirectAccessCheck(client, {guest_socket_path, JobFileClient::GenerateToken()}, {},
+                           /*is_detached=*/true)
+      .CheckOutput(path);
+}
+
 }  // namespace flockfork

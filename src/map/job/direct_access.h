@@ -12,4 +12,8 @@ namespace flockfork {
 absl::Status CheckDirectAccess(const MapOptions& options, const AdminClient& client,
                                const std::string& guest_socket_path, bool is_detached = false);
 
+// The same check for one further file that a detached job writes.
+absl::Status CheckDetachedOutput(const std::string& path, const AdminClient& client,
+                                 const std::string& guest_socket_path);
+
 }  // namespace flockfork

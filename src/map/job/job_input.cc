@@ -1,5 +1,6 @@
 #include "map/job/job_input.h"
 
+#include "map/job/job_paths.h"
 #include "proto/map_task.pb.h"
 
 namespace flockfork {
@@ -19,7 +20,25 @@ absl::Status JobInput::OpenLanes() {
   // does not need this host's disk.
   queue_.GetStorage().GetLease().LockLocalFiles().IgnoreError();
   FF_ASSIGN_OR_RETURN(lanes_by_input_, OpenInputLanes(options_.input_values, queue_.GetStorage()));
-  FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_));
+  if (options_.recorder->IsDetached()) FF_RETURN_IF_ERROR(RecordVersions());
+  FF_ASSIGN_OR_RETURN(bam_inputs_, ConvertBamLanes(lanes_by_input_, options_.input_values));
+  return absl::OkStatus();
+}
+
+absl::Status JobInput::RecordVersions() {
+  const std::vector<std::string> earlier_versions = options_.recorder->GetInputVersions();
+  const std::vector<std::string> lanes = ListLanePaths(options_);
+  if (!earlier_versions.empty() && earlier_versions.size() != lanes.size()) {
+    return absl::UnavailableError("the lanes of --input have changed during the job");
+  }
+  std::vector<std::string> versions(lanes.size());
+  for (size_t index = 0; index < lanes.size(); ++index) {
+    FF_ASSIGN_OR_RETURN(
+        versions[index],
+        queue_.GetStorage().ConfirmInputVersion(
+            lanes[index], earlier_versions.empty() ? nullptr : &earlier_versions[index]));
+  }
+  options_.recorder->RecordInputVersions(versions);
   return absl::OkStatus();
 }
 

@@ -27,6 +27,9 @@ class JobInput {
   absl::StatusOr<InputTask> CutTask();
 
  private:
+  // Makes all controllers of a detached job read the versions that the first one has found.
+  absl::Status RecordVersions();
+
   const MapOptions& options_;
   JobQueue& queue_;
   std::vector<LaneFiles> lanes_by_input_;  // Until cutter_ takes them.

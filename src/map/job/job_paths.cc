@@ -9,6 +9,7 @@
 #include "output/output_path.h"
 #include "storage/destination.h"
 #include "storage/url.h"
+#include "storage/url_identity.h"
 
 namespace flockfork {
 namespace {
@@ -27,7 +28,7 @@ std::vector<std::string> ListReplacedPaths(const std::string& path) {
 absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths,
                                    const std::vector<std::string>& paths, const char* message) {
   for (const std::string& path : paths) {
-    if (IsUrl(path) ? std::ranges::count(written_paths, path) > 0
+    if (IsUrl(path) ? std::ranges::any_of(written_paths, std::bind_front(MayNameS3Object, path))
                     : std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
       return absl::InvalidArgumentError(message + RedactUrl(path));
     }
@@ -69,6 +70,19 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
                                         RedactUrl(name));
     }
     names.push_back(name);
+  }
+  for (const std::string& name : names) {
+    if (IsS3Url(name) && RedactUrl(name) != name) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the URL of %s must not contain keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+          RedactUrl(name)));
+    }
+  }
+  for (const std::optional<std::string>& name : {options.file_prefix, options.collection_path}) {
+    if (name.has_value() && IsUrl(*name)) {
+      return absl::InvalidArgumentError(
+          "--file-prefix and --collect-directory must be paths, not " + RedactUrl(*name));
+    }
   }
   return CredentialSource::Load(names);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,6 +21,8 @@ struct MapOptions {
   std::string report_path;                     // Empty for no report.
   std::optional<std::string> collection_path;  // The value of --collect-directory.
   std::optional<std::string> file_prefix;
+  std::map<std::string, std::string> merged_paths;  // As MergeOptions::destinations.
+  bool has_own_program = false;                     // It uses no resident parent.
   std::vector<std::string> read_group_values;
   std::optional<uint64_t> header_line_count;
   bool assumes_independence = false;
