@@ -6,6 +6,7 @@
 #include "base/sleep.h"
 #include "metrics/metrics.h"
 #include "results/chunk_message.h"
+#include "results/replica_combination.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
 
@@ -107,13 +108,19 @@ absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uin
     return consumer_status = byte_count == 0 ? absl::OkStatus() : consume(chunk);
   };
   absl::Status status = ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
-  if (!absl::IsDataLoss(status) || !consumer_status.ok() || !HasChecksumDigest(result))
-    return status;
-  // Such a file is served only if it is intact, so one host first combines the two.
-  const auto host =
-      hosts_.FindLiveHost(result.record().replica_hosts(0), Clock::now() + kHostLookupTimeout);
-  if (!host.ok() || !CopyReplica(*host, result, stop_token).ok()) return status;
-  return ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
+  if (!absl::IsDataLoss(status) || !consumer_status.ok()) return status;
+  // Both replicas are damaged, so one of their hosts first combines them.
+  const auto restore_replica = [&](const std::string& host_name) {
+    const auto host = hosts_.FindLiveHost(host_name, Clock::now() + kHostLookupTimeout);
+    return host.ok() ? CopyReplica(*host, result, stop_token) : host.status();
+  };
+  for (const std::string& host_name : result.record().replica_hosts()) {
+    const absl::Status restoration = restore_replica(host_name);
+    if (restoration.ok())
+      return ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
+    if (absl::IsDataLoss(restoration)) break;
+  }
+  return status;
 }
 
 // `consume` also receives the empty chunks that show progress.
@@ -165,8 +172,8 @@ absl::Status ReplicaClient::ReadReplica(const std::string& host_name,
                                         bool is_last_resort, const ChunkConsumer& consume,
                                         const std::stop_token& stop_token) {
   if (host_name == this_host_.name()) {
-    return ReadReplicaFile(directory_, request.result(), request.offset(), request.size(), consume,
-                           request.accepts_checksums());
+    const auto read = request.selects_file_bytes() ? ReadReplicaFileBytes : ReadReplicaFile;
+    return read(directory_, request.result(), request.offset(), request.size(), consume);
   }
   const auto read_from = [&](const Stub& stub, Duration response_timeout) {
     TimedStream stream(stub, &Stub::PrepareAsyncReadReplica, stop_token);
@@ -189,18 +196,44 @@ absl::Status ReplicaClient::RestoreLocalReplica(const proto::ResultReference& re
                                                 const std::stop_token& stop_token) {
   proto::ReadReplicaRequest request = MakeReadRequest(result, 0, UINT64_MAX);
   request.set_max_file_bytes(directory_.GetAvailableBytes());
-  absl::Status status = WriteLocalReplica(request, on_progress, stop_token);
-  if (!absl::IsDataLoss(status) || !HasChecksumDigest(result)) {
-    return status;
+  absl::Status status = WriteLocalReplica(result, on_progress, [&](const ChunkConsumer& append) {
+    return ReadRange(request, append, stop_token);
+  });
+  if (!absl::IsDataLoss(status)) return status;
+  std::vector<FileBytesReader> files;
+  for (const std::string& host_name : result.record().replica_hosts()) {
+    files.emplace_back(
+        std::bind_front(&ReplicaClient::ReadFileBytes, this, host_name, result, stop_token));
   }
-  request.set_accepts_checksums(true);
-  return WriteLocalReplica(request, on_progress, stop_token);
+  const absl::Status combination = WriteLocalReplica(
+      result, on_progress, std::bind_front(CombineReplicaFiles, result.record(), files));
+  return absl::IsDataLoss(combination) ? status : combination;
 }
 
-absl::Status ReplicaClient::WriteLocalReplica(const proto::ReadReplicaRequest& request,
-                                              const std::function<absl::Status()>& on_progress,
-                                              const std::stop_token& stop_token) {
-  const proto::ResultReference& result = request.result();
+absl::StatusOr<std::string> ReplicaClient::ReadFileBytes(const std::string& host_name,
+                                                         const proto::ResultReference& result,
+                                                         const std::stop_token& stop_token,
+                                                         uint64_t offset, uint64_t size) {
+  proto::ReadReplicaRequest request;
+  *request.mutable_result() = result;
+  request.set_offset(offset);
+  request.set_size(size);
+  request.set_selects_file_bytes(true);
+  std::string bytes;
+  const auto append = [&](EncodedChunk chunk) {
+    bytes.append(reinterpret_cast<const char*>(chunk.data.data()), chunk.data.size());
+    return absl::OkStatus();
+  };
+  const absl::Status status =
+      ReadReplica(host_name, request, /*is_last_resort=*/true, append, stop_token);
+  // A daemon of an earlier release takes the range for one of the result.
+  if (!absl::IsDataLoss(status) && !absl::IsOutOfRange(status)) FF_RETURN_IF_ERROR(status);
+  return bytes;
+}
+
+absl::Status ReplicaClient::WriteLocalReplica(
+    const proto::ResultReference& result, const std::function<absl::Status()>& on_progress,
+    const std::function<absl::Status(const ChunkConsumer&)>& read_chunks) {
   FF_ASSIGN_OR_RETURN(
       auto writer, ReplicaWriter::Create(directory_, result.key(), result.record().digest_kind()));
   // A read from offset 0 yields whole chunks, also across a change of replica.
@@ -208,7 +241,7 @@ absl::Status ReplicaClient::WriteLocalReplica(const proto::ReadReplicaRequest& r
     if (!chunk.data.empty()) FF_RETURN_IF_ERROR(writer.AppendChunk(chunk));
     return on_progress();
   };
-  FF_RETURN_IF_ERROR(ReadRange(request, append, stop_token));
+  FF_RETURN_IF_ERROR(read_chunks(append));
   if (writer.ComputeDigest() != result.record().digest()) {
     return absl::DataLossError("the copy of the result has the wrong digest");
   }

@@ -48,7 +48,7 @@ class ReplicaClient {
                           const ChunkConsumer& consume, const std::stop_token& stop_token = {});
 
   // Writes this host's replica from those that `result` lists, and calls `on_progress` after each
-  // chunk. An existing replica is replaced, and its intact chunks are used.
+  // chunk. An existing replica is replaced, and its intact blocks are used.
   absl::Status RestoreLocalReplica(const proto::ResultReference& result,
                                    const std::function<absl::Status()>& on_progress,
                                    const std::stop_token& stop_token = {});
@@ -79,9 +79,15 @@ class ReplicaClient {
   HostDirectory& GetHosts() const { return hosts_; }
 
  private:
-  absl::Status WriteLocalReplica(const proto::ReadReplicaRequest& request,
-                                 const std::function<absl::Status()>& on_progress,
-                                 const std::stop_token& stop_token);
+  // `read_chunks` passes all chunks of `result` to its argument.
+  absl::Status WriteLocalReplica(
+      const proto::ResultReference& result, const std::function<absl::Status()>& on_progress,
+      const std::function<absl::Status(const ChunkConsumer&)>& read_chunks);
+  // A FileBytesReader for the replica on `host_name`.
+  absl::StatusOr<std::string> ReadFileBytes(const std::string& host_name,
+                                            const proto::ResultReference& result,
+                                            const std::stop_token& stop_token, uint64_t offset,
+                                            uint64_t size);
   absl::Status ReadRange(proto::ReadReplicaRequest request, const ChunkConsumer& consume,
                          const std::stop_token& stop_token);
   absl::StatusOr<proto::ReplicaServiceV1::Stub> FindStub(const std::string& host_name) const;

@@ -25,12 +25,11 @@ absl::Status CheckIsResponsive(const DataDirectory& directory) {
 class ReplicaRead {
  public:
   ReplicaRead(const DataDirectory& directory, const proto::ResultReference& result,
-              const ChunkConsumer& consume, bool accepts_checksums)
+              const ChunkConsumer& consume)
       : directory_(directory),
         record_(result.record()),
         key_(result.key().fork_id(), GetReplicaFileName(result.key().clone_id(), record_.digest())),
-        consume_(consume),
-        accepts_checksums_(accepts_checksums) {}
+        consume_(consume) {}
 
   absl::Status ReadRange(uint64_t offset, uint64_t end) {
     const auto file = directory_.OpenFile(key_.first, key_.second);
@@ -81,10 +80,8 @@ class ReplicaRead {
     if (auto hashes = cache.FindHashes(key_); !hashes.empty()) return hashes;
     ResultHasher hasher(record_.digest_kind());
     while (hasher.GetSize() < record_.size_bytes()) {
-      const auto chunk = ReadChunk(reader, hasher.GetSize() / kChunkBytes);
-      if (!chunk.ok() && accepts_checksums_) return std::vector<ChunkHash>();
-      FF_RETURN_IF_ERROR(chunk.status());
-      hasher.AppendChunk(chunk->bytes);
+      FF_ASSIGN_OR_RETURN(const auto chunk, ReadChunk(reader, hasher.GetSize() / kChunkBytes));
+      hasher.AppendChunk(chunk.bytes);
       FF_RETURN_IF_ERROR(consume_({}));
     }
     if (hasher.MakeRecord().digest() != record_.digest()) {
@@ -105,7 +102,6 @@ class ReplicaRead {
   const proto::ResultRecord& record_;
   const DataDirectory::FileKey key_;
   const ChunkConsumer& consume_;
-  const bool accepts_checksums_;
   ChunkDecoder decoder_;
 };
 
@@ -226,16 +222,38 @@ absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::Resu
 }
 
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
-                             uint64_t offset, uint64_t size, const ChunkConsumer& consume,
-                             bool accepts_checksums) {
+                             uint64_t offset, uint64_t size, const ChunkConsumer& consume) {
   const uint64_t result_bytes = result.record().size_bytes();
   if (offset > result_bytes || size > result_bytes - offset) {
     return absl::OutOfRangeError(absl::StrFormat(
         "%d bytes at offset %d exceed a result of %d bytes", size, offset, result_bytes));
   }
   FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
-  return ReplicaRead(directory, result, consume, accepts_checksums)
-      .ReadRange(offset, offset + size);
+  return ReplicaRead(directory, result, consume).ReadRange(offset, offset + size);
+}
+
+absl::Status ReadReplicaFileBytes(const DataDirectory& directory,
+                                  const proto::ResultReference& result, uint64_t offset,
+                                  uint64_t size, const ChunkConsumer& consume) {
+  FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
+  const absl::StatusOr<UniqueFd> file =
+      directory.OpenFile(result.key().fork_id(),
+                         GetReplicaFileName(result.key().clone_id(), result.record().digest()));
+  if (!file.ok())
+    return absl::IsResourceExhausted(file.status()) ? file.status() : absl::OkStatus();
+  ChunkBuffer buffer;
+  while (size > 0) {
+    // One block at a time, so that a bad sector costs no other.
+    const auto bytes =
+        buffer.GetBytes().first(std::min(size, GetSizeWithChecksums(kReplicaBlockBytes)));
+    std::ranges::fill(bytes, std::byte{0});
+    const size_t byte_count = ReadFullyAt(file->Get(), offset, bytes).value_or(bytes.size());
+    if (byte_count == 0) break;
+    FF_RETURN_IF_ERROR(consume({bytes.first(byte_count)}));
+    offset += byte_count;
+    size -= byte_count;
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

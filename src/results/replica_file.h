@@ -67,11 +67,14 @@ absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::Resu
 // chunks. Those that the range covers whole keep their stored encoding. The range must lie within
 // the result; an empty one checks only the header and the file size. A missing, unreadable or
 // corrupt replica gives DataLoss and a damage report. The first read of a file of format 1 or 2
-// verifies all of it, and meanwhile passes empty chunks as a sign of progress. If that finds a
-// corrupt chunk, the others are passed on only with `accepts_checksums`, which is for a caller that
-// combines two replicas and verifies the digest itself.
+// verifies all of it, and meanwhile passes empty chunks as a sign of progress.
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
-                             uint64_t offset, uint64_t size, const ChunkConsumer& consume,
-                             bool accepts_checksums = false);
+                             uint64_t offset, uint64_t size, const ChunkConsumer& consume);
+
+// Passes the unverified bytes [offset, offset + size) of the replica's file to `consume`, as far as
+// the file has them. Unreadable ones are zeros.
+absl::Status ReadReplicaFileBytes(const DataDirectory& directory,
+                                  const proto::ResultReference& result, uint64_t offset,
+                                  uint64_t size, const ChunkConsumer& consume);
 
 }  // namespace flockfork

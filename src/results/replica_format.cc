@@ -94,14 +94,17 @@ uint64_t GetSizeWithChecksums(uint64_t size_bytes) {
   return size_bytes + CountUnits(size_bytes, kReplicaBlockBytes) * kChecksumBytes;
 }
 
+uint64_t ComputeBlockChecksum(uint64_t chunk_index, size_t block_index,
+                              std::span<const std::byte> block) {
+  // The block's index is the initial value, so a misplaced block fails too.
+  return crc64_ecma_refl(chunk_index * kBlocksPerChunk + block_index,
+                         reinterpret_cast<const unsigned char*>(block.data()), block.size());
+}
+
 std::vector<uint64_t> ComputeChecksums(uint64_t chunk_index, std::span<const std::byte> data) {
   std::vector<uint64_t> checksums(CountUnits(data.size(), kReplicaBlockBytes));
   for (size_t index = 0; index < checksums.size(); ++index) {
-    const std::span<const std::byte> block = GetBlock(data, index);
-    // The block's index is the initial value, so a misplaced block fails too.
-    checksums[index] =
-        crc64_ecma_refl(chunk_index * kBlocksPerChunk + index,
-                        reinterpret_cast<const unsigned char*>(block.data()), block.size());
+    checksums[index] = ComputeBlockChecksum(chunk_index, index, GetBlock(data, index));
   }
   return checksums;
 }
@@ -111,6 +114,17 @@ absl::Status WriteBlocks(int fd, uint64_t file_offset, std::span<const std::byte
   errno = ENOSPC;  // The cause of a short write to a regular file.
   if (TransferBlocks(pwritev, fd, file_offset, data, checksums)) return absl::OkStatus();
   return MakeErrnoError("cannot write a replica at offset %d", file_offset);
+}
+
+absl::StatusOr<proto::ResultRecord> ReadHeaderRecord(int fd) {
+  FF_ASSIGN_OR_RETURN(const auto header, ReadValue<ReplicaHeader>(fd, 0));
+  proto::ResultRecord record;
+  record.set_size_bytes(header.size_bytes);
+  record.set_digest(header.digest.data(), header.digest.size());
+  if (header.format_version == ReplicaHeader::kHashedVersion) {
+    record.set_digest_kind(proto::ResultRecord::CHUNK_HASHES);
+  }
+  return record;
 }
 
 absl::StatusOr<ReplicaReader> ReplicaReader::Open(int fd, const proto::ResultRecord& record) {

@@ -35,6 +35,8 @@ ReplicaHeader MakeReplicaHeader(const proto::ResultRecord& record, uint32_t form
 // Returns the size of `size_bytes` of data in blocks with their checksums.
 uint64_t GetSizeWithChecksums(uint64_t size_bytes);
 
+uint64_t ComputeBlockChecksum(uint64_t chunk_index, size_t block_index,
+                              std::span<const std::byte> block);
 // Returns the checksum of each block of `data`, which belongs to chunk `chunk_index`.
 std::vector<uint64_t> ComputeChecksums(uint64_t chunk_index, std::span<const std::byte> data);
 
@@ -62,6 +64,9 @@ class ResultHasher {
   std::vector<ChunkHash> chunk_hashes_;
   std::vector<uint64_t> checksums_;  // Only for BLOCK_CHECKSUMS.
 };
+
+// Returns the size, the digest and its kind that the header of `fd` states, without verifying them.
+absl::StatusOr<proto::ResultRecord> ReadHeaderRecord(int fd);
 
 // Reads the chunks of one file and verifies their checksums. Every error means that the file is
 // damaged.

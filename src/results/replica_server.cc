@@ -78,8 +78,9 @@ absl::Status SendReplica(const DataDirectory& directory,
   // An empty chunk shows that this host is alive, however slow its disk or link.
   FF_RETURN_IF_ERROR(SendResponse(stream));
   if (request.has_max_file_bytes()) FF_RETURN_IF_ERROR(CheckFileSize(directory, request));
-  return ReadReplicaFile(directory, request.result(), request.offset(), request.size(),
-                         CreateChunkSender(stream), request.accepts_checksums());
+  const auto read = request.selects_file_bytes() ? ReadReplicaFileBytes : ReadReplicaFile;
+  return read(directory, request.result(), request.offset(), request.size(),
+              CreateChunkSender(stream));
 }
 
 absl::Status ServeVerification(const DataDirectory& directory,

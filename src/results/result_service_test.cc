@@ -91,6 +91,28 @@ TEST_F(ResultServiceTest, CombinesReplicasThatAreCorruptInDifferentChunks) {
   EXPECT_EQ(ReadResult(0, record).status().code(), StatusCode::kDataLoss);
 }
 
+TEST_F(ResultServiceTest, CombinesACorruptReplicaWithOneThatHasAnyOtherDamage) {
+  std::string compressible_text = text_.substr(0, 3 * kChunkBytes - 5);
+  for (char& byte : compressible_text) byte = static_cast<char>(byte & 0x0f);
+  const std::vector<std::function<void(const fs::path&)>> damages = {
+      [](const fs::path& path) { fs::resize_file(path, fs::file_size(path) - 1); },
+      [](const fs::path& path) { fs::resize_file(path, fs::file_size(path) / 2); },
+      [](const fs::path& path) { fs::resize_file(path, fs::file_size(path) + 1); },
+      [](const fs::path& path) { FlipFileByte(path, 0); },        // The header.
+      [](const fs::path& path) { FlipFileByte(path, 100'000); },  // The next block.
+      [](const fs::path& path) { FlipFileByte(path, fs::file_size(path) - 40); },  // A hash.
+      [](const fs::path& path) { FlipFileByte(path, fs::file_size(path) - 8); }};  // The table.
+  for (const std::string& text : {text_.substr(0, 2 * kChunkBytes + 17), compressible_text}) {
+    for (size_t index = 0; index < damages.size(); ++index) {
+      SCOPED_TRACE(absl::StrCat("size ", text.size(), ", damage ", index));
+      const proto::ResultRecord record = GetValue(ReplicateResult(MakeTextReader(text)));
+      FlipFileByte(GetReplicaPath(1, record), 1000);
+      damages[index](GetReplicaPath(2, record));
+      EXPECT_TRUE(ReadResult(0, record).value_or("") == text);
+    }
+  }
+}
+
 TEST_F(ResultServiceTest, CombinesCorruptReplicasOfFormat1) {
   proto::ResultRecord record;
   for (const int index : {1, 2}) {
