@@ -1,11 +1,13 @@
 #include "etcd_member/corruption_check.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <map>
 #include <thread>
 
 #include "base/time.h"
+#include "etcd_member/record_checksum.h"
 
 namespace flockfork {
 namespace {
@@ -25,6 +27,35 @@ absl::StatusOr<int64_t> FetchRevision(const EtcdCluster& cluster, const EtcdMemb
   FF_ASSIGN_OR_RETURN(const nlohmann::json range,
                       cluster.RunEtcdctl(member.GetClientUrl(), {"get", "/"}));
   return range.at("header").at("revision").get<int64_t>();
+}
+
+std::string DecodeField(const nlohmann::json& entry, const char* name) {
+  std::string bytes;
+  absl::Base64Unescape(entry.value(name, ""), &bytes);
+  return bytes;
+}
+
+// Returns those of `entries` whose checksums prove them right, and the entry of the same write in
+// `other_entries` wrong.
+std::vector<nlohmann::json> FindProvenEntries(const nlohmann::json& entries,
+                                              const nlohmann::json& other_entries) {
+  std::vector<nlohmann::json> proven_entries;
+  if (!entries.is_array() || !other_entries.is_array()) return proven_entries;
+  std::map<std::string, const nlohmann::json*> others;
+  for (const nlohmann::json& other : other_entries) others[other.value("key", "")] = &other;
+  for (const nlohmann::json& entry : entries) {
+    const nlohmann::json* other = others[entry.value("key", "")];
+    if (other == nullptr || *other == entry ||
+        other->value("mod_revision", int64_t{0}) != entry.value("mod_revision", int64_t{0})) {
+      continue;
+    }
+    const auto is_proven = [key = DecodeField(entry, "key")](const nlohmann::json& candidate) {
+      const std::string value = DecodeField(candidate, "value");
+      return HasChecksum(value) && !HasWrongChecksum(key, value);
+    };
+    if (is_proven(entry) && !is_proven(*other)) proven_entries.push_back(entry);
+  }
+  return proven_entries;
 }
 
 // One pass over the keys of `subject`. Each page is compared at a revision of its own, so neither
@@ -52,6 +83,7 @@ class DatabaseComparison {
     const nlohmann::json& entries = page["kvs"];
     std::map<nlohmann::json, size_t> member_counts = {{entries, 1}};
     absl::Status failure = absl::UnavailableError("no majority of the members answers");
+    std::vector<nlohmann::json> proven_entries;
     for (const EtcdMember& member : cluster_.members) {
       if (&member == &subject_ || &member == &cluster_.GetSelf()) continue;
       const auto other = FetchComparableEntries(member, page.at("header").at("revision"));
@@ -59,14 +91,29 @@ class DatabaseComparison {
       if (*other != entries) {
         failure = absl::FailedPreconditionError(
             absl::StrFormat("%s and %s have different data", subject_.GetName(), member.GetName()));
+        std::ranges::move(FindProvenEntries(entries, *other), std::back_inserter(proven_entries));
       }
       if (++member_counts[*other] <= cluster_.members.size() / 2) continue;
-      if (*other != entries) return absl::DataLossError(failure.message());
+      if (*other != entries) {
+        if (proven_entries.empty()) return absl::DataLossError(failure.message());
+        break;
+      }
       is_complete_ = !page.value("more", false);
       if (!is_complete_) absl::Base64Unescape(entries.back().value("key", ""), &first_key_);
       return absl::OkStatus();
     }
+    // The damage has a majority, or would get one with the next snapshot of a damaged leader.
+    for (const nlohmann::json& entry : proven_entries) RewriteRecord(entry);
     return failure;
+  }
+
+  void RewriteRecord(const nlohmann::json& entry) const {
+    const std::string key = DecodeField(entry, "key");
+    const absl::Status status =
+        cluster_.PutIfUnchanged(subject_, key, entry.at("mod_revision"),
+                                DecodeField(entry, "value"), entry.value("lease", int64_t{0}));
+    spdlog::error("another member's value of {} is corrupt; writing that of {} again: {}",
+                  absl::CEscape(key), subject_.GetName(), status.ToString());
   }
 
   // `revision` 0 selects the member's newest.

@@ -8,7 +8,8 @@
 namespace flockfork {
 
 // Returns once a majority of the members has repeatedly agreed on keys and values that differ from
-// this member's.
+// this member's. Where no majority agrees with this member, but a record's checksum proves it
+// right, it writes that record again instead.
 void WaitForCorruption(const EtcdCluster& cluster);
 
 // Succeeds if a majority of the members has the same keys and values as `member`.

@@ -41,8 +41,9 @@ std::vector<std::string> EtcdCluster::GetBootstrapArguments(
           "--initial-cluster-token=" + cluster_token};
 }
 
-absl::StatusOr<nlohmann::json> EtcdCluster::RunEtcdctl(
-    const std::string& client_url, const std::vector<std::string>& arguments) const {
+absl::StatusOr<nlohmann::json> EtcdCluster::RunEtcdctl(const std::string& client_url,
+                                                       const std::vector<std::string>& arguments,
+                                                       std::string_view input) const {
   std::vector<std::string> command = {"etcdctl",
                                       "--endpoints=" + client_url,
                                       "--cacert=" + tls.ca_path.string(),
@@ -51,8 +52,23 @@ absl::StatusOr<nlohmann::json> EtcdCluster::RunEtcdctl(
                                       "--command-timeout=3s",
                                       "--write-out=json"};
   command.insert(command.end(), arguments.begin(), arguments.end());
-  FF_ASSIGN_OR_RETURN(const std::string output, RunProgram(command));
+  FF_ASSIGN_OR_RETURN(const std::string output, RunProgram(command, input));
   return nlohmann::json::parse(output);
+}
+
+absl::Status EtcdCluster::PutIfUnchanged(const EtcdMember& member, std::string_view key,
+                                         int64_t mod_revision, std::string_view value,
+                                         int64_t lease_id) const {
+  const auto quote = [](std::string_view bytes) {
+    std::string text;
+    for (const char byte : bytes)
+      absl::StrAppendFormat(&text, "\\x%02x", static_cast<uint8_t>(byte));
+    return absl::StrCat("\"", text, "\"");
+  };
+  return RunEtcdctl(member.GetClientUrl(), {"txn"},
+                    absl::StrFormat("mod(%1$s) = \"%2$d\"\n\nput --lease=%3$x -- %1$s %4$s\n\n\n",
+                                    quote(key), mod_revision, lease_id, quote(value)))
+      .status();
 }
 
 }  // namespace flockfork

@@ -27,7 +27,11 @@ struct EtcdCluster {
   // Returns the options with which both etcd and `etcdctl snapshot restore` create a cluster.
   std::vector<std::string> GetBootstrapArguments(const std::string& cluster_token) const;
   absl::StatusOr<nlohmann::json> RunEtcdctl(const std::string& client_url,
-                                            const std::vector<std::string>& arguments) const;
+                                            const std::vector<std::string>& arguments,
+                                            std::string_view input = {}) const;
+  // Has `member` write `value`, unless `key` has left `mod_revision`. That is 0 for an absent key.
+  absl::Status PutIfUnchanged(const EtcdMember& member, std::string_view key, int64_t mod_revision,
+                              std::string_view value, int64_t lease_id = 0) const;
 
   DaemonConfig::Tls tls;
   std::vector<EtcdMember> members;

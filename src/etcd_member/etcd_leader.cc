@@ -10,6 +10,13 @@
 namespace flockfork {
 namespace {
 
+// etcd keeps 5,000 entries before its snapshot. The rest is for those that follow until the start.
+constexpr uint64_t kMaxLogLagEntryCount = 2500;
+
+std::string GetMembershipKey(const EtcdCluster& cluster) {
+  return "/flockfork-store/members/" + cluster.GetSelf().GetName();
+}
+
 // Returns 0 if the output of `etcdctl member list` lacks `member`.
 uint64_t FindMemberId(const nlohmann::json& listing, const EtcdMember& member) {
   for (const nlohmann::json& entry : listing.at("members")) {
@@ -28,6 +35,11 @@ std::optional<nlohmann::json> FetchRaftStatus(const EtcdCluster& cluster,
   const auto status = variables.find("raft.status");
   if (status == variables.end()) return std::nullopt;
   return std::make_optional(*status);
+}
+
+absl::Status RecordMembership(const EtcdCluster& cluster) {
+  return cluster.PutIfUnchanged(cluster.GetSelf(), GetMembershipKey(cluster), /*mod_revision=*/0,
+                                "joined");
 }
 
 EtcdLeader::EtcdLeader(const EtcdCluster& cluster, const EtcdMember& member,
@@ -70,12 +82,20 @@ absl::StatusOr<bool> EtcdLeader::CanContinueLog(const LogState& log) const {
   return acknowledged.index == 0 || acknowledged <= log.last_entry;
 }
 
+bool EtcdLeader::MaySendSnapshot(const LogState& log) const {
+  return raft_status_.at("commit").get<uint64_t>() > log.last_entry.index + kMaxLogLagEntryCount;
+}
+
 absl::StatusOr<bool> EtcdLeader::HasRemovedMember(const LogState& log) const {
   FF_ASSIGN_OR_RETURN(const nlohmann::json listing, RunEtcdctl({"member", "list"}));
   const auto has_id = [&](const nlohmann::json& entry) { return entry.at("ID") == log.member_id; };
-  return listing.at("header").at("cluster_id") == log.cluster_id &&
-         FindMemberId(listing, cluster_.GetSelf()) == 0 &&
-         std::ranges::none_of(listing.at("members"), has_id);
+  if (FindMemberId(listing, cluster_.GetSelf()) != 0 ||
+      std::ranges::any_of(listing.at("members"), has_id)) {
+    return false;
+  }
+  if (listing.at("header").at("cluster_id") == log.cluster_id) return true;
+  FF_ASSIGN_OR_RETURN(const nlohmann::json range, RunEtcdctl({"get", GetMembershipKey(cluster_)}));
+  return range.contains("kvs");
 }
 
 absl::Status EtcdLeader::RemoveMember(uint64_t former_id) const {
@@ -99,6 +119,8 @@ absl::Status EtcdLeader::RemoveMember(uint64_t former_id) const {
 
 absl::StatusOr<std::string> EtcdLeader::ReplaceMember(uint64_t former_id) const {
   const EtcdMember& self = cluster_.GetSelf();
+  // After an interruption, the removal must not look like the operator's.
+  FF_RETURN_IF_ERROR(RunEtcdctl({"del", GetMembershipKey(cluster_)}).status());
   FF_RETURN_IF_ERROR(RemoveMember(former_id));
   FF_ASSIGN_OR_RETURN(const nlohmann::json listing, RunEtcdctl({"member", "add", self.GetName(),
                                                                 "--peer-urls", self.GetPeerUrl()}));

@@ -9,6 +9,9 @@ namespace flockfork {
 // Returns std::nullopt unless `member` runs an etcd that has been part of a quorum.
 std::optional<nlohmann::json> FetchRaftStatus(const EtcdCluster& cluster, const EtcdMember& member);
 
+// Notes in etcd that this address has been a member, which the loss of its disk does not undo.
+absl::Status RecordMembership(const EtcdCluster& cluster);
+
 // Another member that has reported being the leader.
 class EtcdLeader {
  public:
@@ -22,7 +25,10 @@ class EtcdLeader {
   // Returns whether this member is still listed under the IDs of `log`, and `log` has every entry
   // that the leader will not send again.
   absl::StatusOr<bool> CanContinueLog(const LogState& log) const;
-  // Returns whether `log` is of this cluster, which lists neither its ID nor this member's address.
+  // Returns whether the leader may have to send its database, because `log` lacks many entries.
+  bool MaySendSnapshot(const LogState& log) const;
+  // Returns whether the cluster lists neither the ID of `log` nor this member's address, although
+  // `log` is of this cluster or RecordMembership has run for that address.
   absl::StatusOr<bool> HasRemovedMember(const LogState& log) const;
   // Gives this member a new ID, and returns the value of --initial-cluster with which it joins.
   // `former_id` identifies it after a change of its address. Safe to repeat after any failure.

@@ -126,6 +126,9 @@ class MemberLauncher {
     FF_ASSIGN_OR_RETURN(bool can_continue, leader.CanContinueLog(report_.log));
     // Some damage shows only when etcd loads the data.
     can_continue &= files_.ReadFailedStartCount() < kMaxFailedStartCount;
+    if (can_continue && leader.MaySendSnapshot(report_.log)) {
+      FF_RETURN_IF_ERROR(CheckLeaderIsIntact(leader));
+    }
     if (can_continue && report_.is_current) return StartPlan{};
     FF_RETURN_IF_ERROR(leader.CommitBarrier());
     if (can_continue && report_.rollback_evidence.empty()) return StartPlan{};
@@ -135,25 +138,28 @@ class MemberLauncher {
         const bool is_removed,
         leader.HasRemovedMember(EtcdLog(files_.GetMemberDirectory()).ReadNewRecords()));
     if (is_removed) {
-      return absl::FailedPreconditionError(
-          "the other members have removed this one; disable flockfork-store on this host, or move "
-          "its data away to add it again");
+      const EtcdMember& self = cluster_.GetSelf();
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the other members have removed this one; disable flockfork-store on this host, or add "
+          "it again with `etcdctl member add %s --peer-urls %s`",
+          self.GetName(), self.GetPeerUrl()));
     }
-    // A copy of a damaged leader's database would give the damage a majority.
-    if (cluster_.members.size() > 2) {
-      const absl::Status status = CheckMajorityAgrees(cluster_, leader.GetMember());
-      if (absl::IsFailedPrecondition(status)) {
-        return absl::FailedPreconditionError(
-            absl::StrCat(status.message(),
-                         "; unless a majority replaces one of them, restore the whole cluster from "
-                         "the intact one or from a backup"));
-      }
-      FF_RETURN_IF_ERROR(status);
-    }
+    FF_RETURN_IF_ERROR(CheckLeaderIsIntact(leader));
     files_.DiscardData();
     spdlog::warn("asking the other members to replace this one");
     FF_ASSIGN_OR_RETURN(const std::string members, leader.ReplaceMember(initial_log_->member_id));
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
+  }
+
+  // A copy of a damaged leader's database would give the damage a majority.
+  absl::Status CheckLeaderIsIntact(const EtcdLeader& leader) const {
+    if (cluster_.members.size() <= 2) return absl::OkStatus();
+    absl::Status status = CheckMajorityAgrees(cluster_, leader.GetMember());
+    if (!absl::IsFailedPrecondition(status)) return status;
+    return absl::FailedPreconditionError(
+        absl::StrCat(status.message(),
+                     "; unless a majority replaces one of them, restore the whole cluster from "
+                     "the intact one or from a backup"));
   }
 
   // Returns the entry from which this member's log is current.

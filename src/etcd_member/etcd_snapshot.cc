@@ -67,6 +67,13 @@ absl::StatusOr<nlohmann::json> ListAlarms(const std::filesystem::path& directory
   return RunEtcdctl(directory, {"alarm", "list"});
 }
 
+// Reads the file, which no etcd may have open.
+absl::StatusOr<int64_t> ReadDatabaseRevision(const std::filesystem::path& directory) {
+  FF_ASSIGN_OR_RETURN(const nlohmann::json status,
+                      RunEtcdctl(directory, {"snapshot", "status", "member/snap/db"}));
+  return status.at("revision").get<int64_t>();
+}
+
 // The new cluster would inherit an alarm.
 absl::Status DisarmAlarms(const std::filesystem::path& directory) {
   FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"alarm", "disarm"}).status());
@@ -78,7 +85,8 @@ absl::Status DisarmAlarms(const std::filesystem::path& directory) {
 // The private etcd is a leader, so it revokes expired leases, and each revocation would add a
 // revision. The alarm rejects them, so the revision is that of the log's last entry at any time.
 absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& directory,
-                                             const nlohmann::json& alarm_list) {
+                                             const nlohmann::json& alarm_list,
+                                             int64_t database_revision) {
   constexpr int kCorruptAlarmType = 2;
   bool has_replay_alarm = false;
   for (const nlohmann::json& alarm : alarm_list.value("alarms", nlohmann::json::array())) {
@@ -89,10 +97,8 @@ absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& direct
     }
     has_replay_alarm = true;
   }
-  // etcd skips the entries up to the database's index.
-  if (!has_replay_alarm) {
-    spdlog::warn("this member's database is ahead of its log; its revision may be too high");
-  }
+  // etcd skips the entries up to the database's index, so the database is ahead of the whole log.
+  if (!has_replay_alarm && database_revision != 0) return database_revision;
   FF_ASSIGN_OR_RETURN(const nlohmann::json rows, RunEtcdctl(directory, {"endpoint", "status"}));
   return rows.at(0).at("Status").at("header").at("revision").get<int64_t>();
 }
@@ -102,6 +108,8 @@ absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& direct
 absl::StatusOr<int64_t> ReplayLog(const std::filesystem::path& directory,
                                   const std::filesystem::path& snapshot_path) {
   FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram("etcd"));
+  // It fails for some databases that etcd replaces with a received snapshot.
+  const int64_t database_revision = ReadDatabaseRevision(directory).value_or(0);
   const pid_t pid = fork();
   if (pid < 0) return MakeErrnoError("cannot fork etcd");
   if (pid == 0) ExecutePrivateEtcd(program, directory);
@@ -115,7 +123,8 @@ absl::StatusOr<int64_t> ReplayLog(const std::filesystem::path& directory,
     if (!std::filesystem::exists(directory / kClientSocketName)) continue;
     const absl::StatusOr<nlohmann::json> alarm_list = ListAlarms(directory);
     if (alarm_list.ok()) {
-      FF_ASSIGN_OR_RETURN(const int64_t revision, ReadReplayedRevision(directory, *alarm_list));
+      FF_ASSIGN_OR_RETURN(const int64_t revision,
+                          ReadReplayedRevision(directory, *alarm_list, database_revision));
       if (!alarm_list->empty()) FF_RETURN_IF_ERROR(DisarmAlarms(directory));
       FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"snapshot", "save", snapshot_path}).status());
       return revision;

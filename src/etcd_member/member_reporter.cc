@@ -39,6 +39,30 @@ absl::Status RequestKillAtEndOfFile(int pipe_fd) {
   return absl::OkStatus();
 }
 
+// A defragmentation that ends after the receipt of a snapshot renames the old database over that.
+// etcd continues with the deleted file, but reads the other one for a backup and at its next start.
+bool UsesDeletedDatabase(pid_t etcd_pid) {
+  bool has_deleted_database = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(absl::StrCat("/proc/", etcd_pid, "/fd"), error),
+       end;
+       entry != end; entry.increment(error)) {
+    const std::string target = read_symlink(entry->path(), error);
+    if (target.ends_with("/snap/db")) return false;
+    has_deleted_database |= target.ends_with("/snap/db (deleted)");
+  }
+  return has_deleted_database;
+}
+
+// An ordinary replacement of the database looks the same for an instant.
+void WaitForDeletedDatabase(pid_t etcd_pid) {
+  constexpr int kMinObservationCount = 3;
+  for (int observation_count = 0; observation_count < kMinObservationCount;) {
+    std::this_thread::sleep_for(1s);
+    observation_count = UsesDeletedDatabase(etcd_pid) ? observation_count + 1 : 0;
+  }
+}
+
 }  // namespace
 
 absl::Status MemberReporter::StartServer() {
@@ -82,7 +106,8 @@ absl::StatusOr<std::string> MemberReporter::FetchSnapshot(size_t member_index) c
 }
 
 absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition required_entry) {
-  FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(getpid()));
+  const pid_t etcd_pid = getpid();
+  FF_ASSIGN_OR_RETURN(const UniqueFd etcd_pidfd, OpenPidfd(etcd_pid));
   const std::string directory_identity = files_.GetDirectoryIdentity();
   server_thread_ = {};  // The child must inherit no lock that another thread holds.
   FF_ASSIGN_OR_RETURN(Pipe monitor_pipe, CreatePipe());
@@ -105,14 +130,24 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
     spdlog::error("{}; stopping etcd", std::string(status.message()));
     _exit(EXIT_FAILURE);
   }
+  const auto stop_damaged_member = [&](const char* damage) {
+    spdlog::error("this member's database {}; its next start replaces it", damage);
+    WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
+    KillProcess(etcd_pidfd.Get());
+  };
+  std::thread([&] {
+    WaitForDeletedDatabase(etcd_pid);
+    stop_damaged_member("has been deleted");
+  }).detach();
+  std::thread([&] {
+    while (!RecordMembership(cluster_).ok()) std::this_thread::sleep_for(1s);
+  }).detach();
   std::thread([&] {
     while (!FetchRaftStatus(cluster_, cluster_.GetSelf())) std::this_thread::sleep_for(100ms);
     files_.WriteFailedStartCount(0);
     if (cluster_.members.size() <= 2) return;  // The others cannot form a majority.
     WaitForCorruption(cluster_);
-    spdlog::error("this member's database differs from the majority's; its next start replaces it");
-    WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
-    KillProcess(etcd_pidfd.Get());
+    stop_damaged_member("differs from the majority's");
   }).detach();
 
   EtcdLog log(files_.GetMemberDirectory());

@@ -1,10 +1,8 @@
-pkg_check_modules(record_checksum REQUIRED IMPORTED_TARGET GLOBAL libisal)
-
 flockfork_list_sources(sources test_sources)
 flockfork_add_library(store
   SOURCES ${sources}
-  LIBRARIES ff_etcd_proto ff_index_proto ff_jobs_proto ff_metrics ff_queue_proto ff_rpc
-            ff_stored_image_proto PkgConfig::record_checksum)
+  LIBRARIES ff_etcd_proto ff_index_proto ff_jobs_proto ff_metrics ff_queue_proto
+            ff_record_checksum ff_rpc ff_stored_image_proto)
 
 if(FLOCKFORK_BUILD_TESTS)
   flockfork_add_library(store_testing

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/status.h"
+#include "etcd_member/record_checksum.h"
 #include "store/etcd/etcd_requests.h"
-#include "store/etcd/record_checksum.h"
 #include "store/fork_state.h"
 
 namespace flockfork {

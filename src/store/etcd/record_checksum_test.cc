@@ -1,4 +1,4 @@
-#include "store/etcd/record_checksum.h"
+#include "etcd_member/record_checksum.h"
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
