@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "admin/host_listing.h"
+#include "admin/host_replicas.h"
 #include "admin/live_usage.h"
 #include "admin/parent_session.h"
 #include "base/condition_variable.h"
@@ -14,7 +15,7 @@
 #include "cluster/member/member_rules.h"
 #include "images/image_session.h"
 #include "images/parent_directory.h"
-#include "maintenance/replica_repair.h"
+#include "job_service/history/job_history.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"
@@ -127,7 +128,7 @@ absl::Status AdminSession::RunOperation() {
     case Request::KILL_FORK:
       return KillFork().status();
     case Request::REMOVE_FORK:
-      return KillAndRemoveFork();
+      return IsSegmentName(request_.fork_id()) ? RemoveSegment() : KillAndRemoveFork();
     case Request::DRAIN_HOST:
     case Request::RESUME_HOST:
     case Request::FORGET_HOST:
@@ -367,6 +368,14 @@ absl::Status AdminSession::KillAndRemoveFork() {
   return RemoveFork(context_.etcd, context_.MakeReplicaClient(), state, GetEtcdDeadline());
 }
 
+absl::Status AdminSession::RemoveSegment() const {
+  if (peer_.uid != 0 || !container_id_.empty()) {
+    return absl::PermissionDeniedError(
+        "permission denied: only root can remove a segment of the job history");
+  }
+  return JobHistory(context_).RemoveLostSegment(request_.fork_id());
+}
+
 absl::Status AdminSession::ChangeHost() {
   if (peer_.uid != 0) return absl::PermissionDeniedError("permission denied: run this as root");
   const std::string& host_name = request_.host_name();
@@ -378,23 +387,7 @@ absl::Status AdminSession::ChangeHost() {
     return catalog.SetDraining(host_name, request_.operation() == Request::DRAIN_HOST,
                                GetEtcdDeadline());
   }
-  FF_ASSIGN_OR_RETURN(const auto replicas,
-                      ForkCatalog(context_.etcd).ListReplicas(host_name, GetEtcdDeadline()));
-  if (!replicas.empty()) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("host %s still has %d result replicas, among them one of fork %s; drain it "
-                        "first, or give up results that no other host has with `flockfork remove`",
-                        host_name, replicas.size(), replicas.front().fork_id));
-  }
-  FF_ASSIGN_OR_RETURN(const size_t image_count,
-                      ImageCatalog(context_.etcd).CountReplicas(host_name, GetEtcdDeadline()));
-  if (image_count > 0) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("host %s still has replicas of %d stored images; drain it first, or give "
-                        "up parents that no "
-                        "other host has with `flockfork remove-parent`",
-                        host_name, image_count));
-  }
+  FF_RETURN_IF_ERROR(CheckHostHasNoReplica(context_, host_name));
   return catalog.ForgetHost(host_name, GetEtcdDeadline());
 }
 

@@ -50,6 +50,7 @@ class AdminSession {
   absl::Status SendTimelines();
   absl::StatusOr<ForkState> KillFork();
   absl::Status KillAndRemoveFork();
+  absl::Status RemoveSegment() const;
   absl::Status ChangeHost();
 
   const HostContext& context_;

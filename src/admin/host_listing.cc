@@ -4,13 +4,14 @@
 
 #include <set>
 
+#include "admin/host_replicas.h"
 #include "base/parallel.h"
+#include "job_service/records/job_store.h"
 #include "maintenance/host_context.h"
 #include "proto/control.grpc.pb.h"
 #include "rpc/status.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
-#include "store/image_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -40,6 +41,18 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
     }
   }
   return loads;
+}
+
+// An attached job that has run needs its host even while it has no fork, as after the expiry of
+// the host's lease.
+absl::StatusOr<size_t> CountSubmittedJobs(EtcdClient& etcd, const std::string& host_name) {
+  FF_ASSIGN_OR_RETURN(const auto entries,
+                      ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
+  return std::ranges::count_if(entries, [&](const etcd::KeyValue& entry) {
+    const auto job = DecodeRecord<proto::JobRecord>(entry);
+    return job.ok() && !job->summary().is_detached() && !job->summary().fork_id().empty() &&
+           job->controller_host_name() == host_name && !job->has_ending_state();
+  });
 }
 
 // Returns the replies of the draining hosts that are up, by host name. One that does not answer can
@@ -92,11 +105,12 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
         std::max<size_t>(loads[reference.incarnation()].served_fork_ids.size(),
                          replies[reference.name()].task_queue_count()));
     if (known_host.record.is_draining()) {
-      FF_ASSIGN_OR_RETURN(const auto replicas,
-                          catalog.ListReplicas(reference.name(), GetEtcdDeadline()));
-      FF_ASSIGN_OR_RETURN(const size_t image_count,
-                          ImageCatalog(etcd).CountReplicas(reference.name(), GetEtcdDeadline()));
-      host.set_replica_count(replicas.size() + image_count);
+      FF_ASSIGN_OR_RETURN(const size_t replica_count, CountHostReplicas(etcd, reference.name()));
+      host.set_replica_count(replica_count);
+      if (host.is_up() && host.served_fork_count() == 0) {
+        FF_ASSIGN_OR_RETURN(const size_t job_count, CountSubmittedJobs(etcd, reference.name()));
+        host.set_served_fork_count(job_count);
+      }
     }
     *host.mutable_record() = std::move(known_host.record);
   }

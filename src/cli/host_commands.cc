@@ -41,7 +41,7 @@ absl::Status ListHosts(const HostArguments& arguments) {
   return absl::OkStatus();
 }
 
-// Detects a result that cannot move because only a host that is down can have it.
+// Detects a file that cannot move because only a host that is down can have it.
 class EvacuationMonitor {
  public:
   absl::Status CheckProgress(const AdminClient& client, const proto::HostStatus& host) {
@@ -89,6 +89,8 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
       serving_incarnation = incarnation;
     } else if (host->is_up() && incarnation == serving_incarnation) {
       queue_expiry_time = {};
+    } else if (!host->is_up()) {
+      serving_incarnation = 0;  // Its jobs may have lost their forks, and fork again at its return.
     }
     if (host->clone_count() + host->served_fork_count() + host->replica_count() == 0) {
       if (Clock::now() < queue_expiry_time) continue;
@@ -98,11 +100,23 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
       if (absl::IsUnavailable(status)) continue;
       FF_RETURN_IF_ERROR(status);
       std::cout << host_name << " is drained\n";
+      if (!host->is_up()) {
+        std::cerr << "flockfork: " << host_name
+                  << " is down, so its disk was not checked for quarantined files. If etcd has "
+                     "been restored, start the host and repeat the command before you discard "
+                     "that disk\n";
+      }
       return absl::OkStatus();
     }
     std::string load =
         absl::StrFormat("waiting for %d clones, %d served forks and %d replicas\n",
                         host->clone_count(), host->served_fork_count(), host->replica_count());
+    const auto is_ready = [](const proto::HostStatus& other) {
+      return other.is_up() && !other.record().is_draining();
+    };
+    if (host->replica_count() > 0 && std::ranges::count_if(hosts, is_ready) < 2) {
+      load += "the replicas need two hosts that are up and not draining\n";
+    }
     if (!host->unread_fork_ids().empty()) {
       absl::StrAppendFormat(&load,
                             "the parent of fork %1$s has unread results; to stop waiting for it, "

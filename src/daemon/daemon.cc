@@ -32,6 +32,7 @@
 #include "images/image_service.h"
 #include "images/parent_service.h"
 #include "job_service/job_session.h"
+#include "job_service/restore_recovery.h"
 #include "memory/clone_userfaultfds.h"
 #include "process/platform.h"
 #include "results/disk_monitor.h"
@@ -99,17 +100,29 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
                                                            const sigset_t& stop_signals) {
   // The exit ends the clones. Their attempt numbers, and every revision in memory, belong to the
   // lost history.
-  etcd.SetRollbackHandler([] { _exit(EXIT_FAILURE); });
+  etcd.SetRollbackHandler([&data_directory] {
+    NoteEtcdRollback(data_directory);
+    _exit(EXIT_FAILURE);
+  });
+  std::unique_ptr<HostRegistry> registry;
+  const auto join_pool = [&]() -> absl::Status {
+    if (registry == nullptr) {
+      // Records name hosts, so a daemon that has lost its name must not act under it.
+      FF_ASSIGN_OR_RETURN(registry,
+                          HostRegistry::Register(
+                              etcd, record, Clock::now() + 5s, [] { _exit(EXIT_FAILURE); },
+                              [&data_directory] { return data_directory.IsStalled(); }));
+    }
+    return RecoverFromEtcdRestore(etcd, data_directory);
+  };
   while (true) {
-    // Records name hosts, so a daemon that has lost its name must not act under it.
-    auto registry = HostRegistry::Register(
-        etcd, record, Clock::now() + 5s, [] { _exit(EXIT_FAILURE); },
-        [&data_directory] { return data_directory.IsStalled(); });
-    if (!absl::IsUnavailable(registry.status())) return registry;
+    const absl::Status status = join_pool();
+    if (status.ok()) return registry;
+    if (!absl::IsUnavailable(status)) return status;
     spdlog::warn(
         "waiting for etcd; check that it runs and that etcd_endpoints and the certificates "
         "are right: {}",
-        std::string(registry.status().message()));
+        std::string(status.message()));
     if (const timespec no_wait{}; sigtimedwait(&stop_signals, nullptr, &no_wait) > 0) {
       return absl::CancelledError("stopped while waiting for etcd");
     }
@@ -223,7 +236,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       std::bind_front(&ImageRepair::RunPass, &image_repair);
   const HostContext host_context{*etcd,           *channels, *registry, hosts,
                                  *data_directory, parents,   &images};
-  JobHost jobs(host_context, {config.GetGuestSocketPath(), config.requires_slurm_allocation});
+  JobHost jobs(host_context,
+               {config.GetGuestSocketPath(), config.requires_slurm_allocation, config.retention});
   AddJobService(jobs, admin_options);
 
   const auto parent_recovery =

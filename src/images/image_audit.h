@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "images/opened_image.h"
+#include "results/data_directory.h"
 
 namespace flockfork {
 
@@ -16,11 +17,20 @@ class ImageAudit {
         opened_images_(opened_images),
         thread_(std::bind_front(&ImageAudit::RunPasses, this)) {}
 
-  // Removes every copy of an image without a record. Otherwise deletes only a replica of at least
-  // `min_surplus_age` that two other hosts have replaced. Thread-safe.
-  absl::Status DeleteObsoleteCopies(const std::string& image_id, Duration min_surplus_age) const;
+  // Applies maintenance/replica_rules.h to the copies of one image. It deletes a replica that other
+  // hosts have replaced once it is `min_surplus_age` old. Thread-safe.
+  absl::Status ReconcileCopies(const std::string& image_id, Duration min_surplus_age,
+                               const std::stop_token& stop_token = {}) const;
 
  private:
+  // Runs within DeleteFileIf. Returns whether `file` is obsolete.
+  absl::StatusOr<bool> ReconcileReplica(const std::string& image_id,
+                                        const DataDirectory::Entry& file, Duration min_surplus_age,
+                                        const std::stop_token& stop_token) const;
+  // The same for a version of the added files that `record` does not list.
+  absl::StatusOr<bool> ReconcileVersion(const proto::StoredImageRecord& record,
+                                        const DataDirectory::Entry& file,
+                                        const std::stop_token& stop_token) const;
   absl::Status RemoveAllCopies(const std::string& image_id) const;
   void RunPasses(const std::stop_token& stop_token) const;
   std::set<std::string> ListLocalImages() const;

@@ -8,12 +8,13 @@
 #include "files/source/reader_pool.h"
 #include "images/image_replicas.h"
 #include "maintenance/host_context.h"
+#include "results/replica_file.h"
+#include "results/replica_placement.h"
 #include "results/result_service.h"
 
 namespace flockfork {
 namespace {
 
-constexpr int kAddedFilesPartIndex = 1;
 constexpr Duration kStoreInterval = 500ms;
 // A clone that waits repeats its query more often.
 constexpr Duration kWaitReasonLifetime = 5s;
@@ -61,6 +62,9 @@ ImageFiles::ImageFiles(const ClusterContext& context, std::string image_id,
 }
 
 absl::StatusOr<proto::FileResult> ImageFiles::AskOriginHost(const proto::FileQuery& query) const {
+  if (has_unloaded_files_) {
+    return absl::UnavailableError("the hosts with the image's stored files are down");
+  }
   FF_ASSIGN_OR_RETURN(const proto::HostReference host,
                       context_.hosts.FindLiveHost(origin_host_name_, GetEtcdDeadline()));
   proto::OriginFileRequest request;
@@ -71,6 +75,13 @@ absl::StatusOr<proto::FileResult> ImageFiles::AskOriginHost(const proto::FileQue
 
 absl::StatusOr<proto::FileResult> ImageFiles::AnswerQuery(const proto::FileQuery& query) {
   absl::StatusOr<proto::FileResult> result = files_.AnswerQuery(query);
+  if (!result.ok() && has_unloaded_files_) {
+    FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry entry,
+                        GetImageCatalog(context_).ReadEntry(image_id_, GetEtcdDeadline()));
+    const absl::Status status = LoadAddedFiles(entry.record);
+    if (has_unloaded_files_) return AddContext(status, "cannot load the image's stored files");
+    result = files_.AnswerQuery(query);
+  }
   if (!absl::IsUnavailable(result.status())) return result;
   {
     const absl::MutexLock lock(&mutex_);
@@ -92,17 +103,27 @@ absl::Status ImageFiles::LoadAddedFiles(const proto::StoredImageRecord& record) 
   if (!published_wait_reason_.empty()) thread_.RequestStep();
   if (record.parts_size() <= kAddedFilesPartIndex) return absl::OkStatus();
   const proto::ResultRecord& part = record.parts(kAddedFilesPartIndex);
-  if (part.digest() == loaded_digest_) return absl::OkStatus();
-  std::string bytes(part.size_bytes(), '\0');
+  absl::Status status = part.digest() == loaded_digest_ ? absl::OkStatus() : LoadVersion(part);
+  if (status.ok()) loaded_digest_ = part.digest();
+  has_unloaded_files_ = absl::IsUnavailable(status);
+  return status;
+}
+
+absl::Status ImageFiles::LoadVersion(const proto::ResultRecord& version) {
+  std::string bytes(version.size_bytes(), '\0');
   FF_RETURN_IF_ERROR(context_.results
-                         .ReadResult(image_id_, kAddedFilesPartIndex, part, /*offset=*/0,
+                         .ReadResult(image_id_, kAddedFilesPartIndex, version, /*offset=*/0,
                                      std::as_writable_bytes(std::span(bytes)))
                          .status());
   proto::FileReply results;
   if (!results.ParseFromString(bytes)) return absl::DataLossError("the added files are malformed");
   files_.AddResults(results);
-  loaded_digest_ = part.digest();
   return absl::OkStatus();
+}
+
+absl::Status ImageFiles::MergeVersion(const proto::ResultRecord& version) {
+  FF_RETURN_IF_ERROR(LoadVersion(version));
+  return StoreAddedFiles();
 }
 
 TimePoint ImageFiles::PublishWaitReason() {
@@ -153,14 +174,29 @@ absl::Status ImageFiles::StoreAddedFiles() {
     offset += size;
     return size;
   };
+  const auto list_image_hosts = [&] { return ListPreferredHosts(context_, entry.record, {}); };
   FF_ASSIGN_OR_RETURN(
-      const proto::ResultRecord part,
-      context_.results.ReplicateResult(
-          image_id_, kAddedFilesPartIndex, /*attempt=*/0, read_bytes,
-          [] { return std::vector<proto::HostReference>(); }, stop_source_.get_token()));
+      proto::ResultRecord part,
+      context_.results.ReplicateResult(image_id_, kAddedFilesPartIndex, /*attempt=*/0, read_bytes,
+                                       list_image_hosts, stop_source_.get_token()));
+  // This host need not have the image file. After a failure, ImageRepair moves the replica.
+  for (std::string& host_name : *part.mutable_replica_hosts()) {
+    if (HasReplicaOn(entry.record.parts(0), host_name)) continue;
+    const auto hosts = ListPreferredHosts(context_, entry.record, part);
+    if (!hosts.empty() &&
+        context_.results.GetReplicaClient()
+            .CopyReplica(hosts[0], MakeResultReference(image_id_, kAddedFilesPartIndex, part),
+                         stop_source_.get_token())
+            .ok()) {
+      host_name = hosts[0].name();
+    }
+  }
   if (entry.record.parts_size() == kAddedFilesPartIndex) entry.record.add_parts();
   *entry.record.mutable_parts(kAddedFilesPartIndex) = part;
-  return catalog.UpdateRecord(entry, GetEtcdDeadline());
+  FF_RETURN_IF_ERROR(catalog.UpdateRecord(entry, GetEtcdDeadline()));
+  const absl::MutexLock lock(&mutex_);
+  loaded_digest_ = part.digest();
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

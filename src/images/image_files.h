@@ -22,10 +22,14 @@ class ImageFiles final : public FileOrigin {
 
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
 
-  // Takes over what other hosts have added to the image.
+  // Takes over what other hosts have added to the image. After a failure, each query that the
+  // loaded files do not answer repeats it.
   absl::Status LoadAddedFiles(const proto::StoredImageRecord& record);
+  // Adds the files of `version`, which the image's record does not list, to the listed ones.
+  absl::Status MergeVersion(const proto::ResultRecord& version);
 
  private:
+  absl::Status LoadVersion(const proto::ResultRecord& version);
   absl::StatusOr<proto::FileResult> AskOriginHost(const proto::FileQuery& query) const;
   TimePoint PublishWaitReason();
   TimePoint StoreIfChanged();
@@ -38,6 +42,9 @@ class ImageFiles final : public FileOrigin {
   StoredFiles files_;
   std::stop_source stop_source_;
   std::atomic<bool> has_unstored_files_ = false;
+  // The listed added files are unavailable, so the parent's host could give other bytes than
+  // theirs.
+  std::atomic<bool> has_unloaded_files_ = false;
   TimePoint next_store_time_;  // Used only by thread_.
   absl::Mutex mutex_;
   std::string loaded_digest_ ABSL_GUARDED_BY(mutex_);

@@ -17,12 +17,34 @@ constexpr int kConcurrentMoveCount = 8;
 // A host whose daemon has restarted is probed at once.
 constexpr Duration kProbeInterval = 10s;
 
-absl::Status MoveReplica(const ClusterContext& context, ImageCatalog::Entry entry,
+// Lists `target_name`, which has a copy of `part`, and has the host that is not listed afterwards
+// delete its copy.
+absl::Status FinishMove(const ClusterContext& context, const proto::ResultReference& part,
+                        const std::string& host_name, const std::string& target_name) {
+  absl::Status status = ReplacePartHost(context, part, host_name, target_name);
+  const auto unlisted_host =
+      context.hosts.FindLiveHost(status.ok() ? host_name : target_name, GetEtcdDeadline());
+  if (unlisted_host.ok()) RequestAudit(context, *unlisted_host, part.key().fork_id());
+  return status;
+}
+
+absl::Status MoveToPreferredHost(const ClusterContext& context,
+                                 const proto::StoredImageRecord& record,
+                                 const proto::ResultReference& part, const std::string& host_name,
+                                 const std::stop_token& stop_token) {
+  const auto hosts = ListPreferredHosts(context, record, part.record());
+  if (hosts.empty()) return absl::UnavailableError("no host of the image file is ready");
+  FF_RETURN_IF_ERROR(context.results.GetReplicaClient().CopyReplica(hosts[0], part, stop_token));
+  return FinishMove(context, part, host_name, hosts[0].name());
+}
+
+// Adds a replica if `host_name` is empty.
+absl::Status MoveReplica(const ClusterContext& context, const proto::StoredImageRecord& record,
                          const proto::ResultReference& part, const std::string& host_name,
                          MoveReason reason, const std::stop_token& stop_token) {
-  const std::string& image_id = part.key().fork_id();
-  auto& host_names =
-      *entry.record.mutable_parts(static_cast<int>(part.key().clone_id()))->mutable_replica_hosts();
+  if (MoveToPreferredHost(context, record, part, host_name, stop_token).ok()) {
+    return absl::OkStatus();
+  }
   const auto is_missing = [&](const std::string& name) {
     return absl::IsDataLoss(ProbeReplica(context, part, name));
   };
@@ -30,25 +52,13 @@ absl::Status MoveReplica(const ClusterContext& context, ImageCatalog::Entry entr
       ReplicaPlacement(context.forks.GetEtcdClient(), context.results.GetReplicaClient(),
                        stop_token)
           .CopyToTarget(part, host_name, reason);
-  if (target_name.ok()) {
-    std::ranges::replace(host_names, host_name, *target_name);
-  } else if (reason == MoveReason::kDrain && std::ranges::all_of(host_names, is_missing)) {
-    // An image that no host has any more must not keep a drain waiting.
-    host_names.erase(std::ranges::find(host_names, host_name));
-  } else {
-    return AddContext(
-        target_name.status(),
-        absl::StrCat("image_id=", image_id, " cannot move the replica on ", host_name));
+  // An image that no host has any more must not keep a drain waiting.
+  if (target_name.ok() || (reason == MoveReason::kDrain &&
+                           std::ranges::all_of(part.record().replica_hosts(), is_missing))) {
+    return FinishMove(context, part, host_name, target_name.value_or(""));
   }
-  absl::Status status = GetImageCatalog(context).UpdateRecord(entry, GetEtcdDeadline());
-  const std::string new_name = target_name.value_or("no host");
-  if (status.ok()) {
-    spdlog::info("image_id={} replica moved from {} to {}", image_id, host_name, new_name);
-  }
-  const auto unlisted_host =
-      context.hosts.FindLiveHost(status.ok() ? host_name : new_name, GetEtcdDeadline());
-  if (unlisted_host.ok()) RequestAudit(context, *unlisted_host, image_id);
-  return status;
+  return AddContext(target_name.status(), absl::StrCat("image_id=", record.image_id(),
+                                                       " cannot move the replica on ", host_name));
 }
 
 }  // namespace
@@ -100,9 +110,22 @@ void ImageRepair::StartMoveIfDue(const ImageCatalog::Entry& entry, const LiveHos
         if (reason == MoveReason::kLoss
                 ? IsReplicaLost(part, name, hosts, image.replicas[{part.key().clone_id(), name}])
                 : hosts.contains(name) && hosts.at(name).is_draining()) {
-          due_moves.emplace_back(std::bind_front(MoveReplica, std::cref(context_), entry, part,
-                                                 name, reason, stop_token));
+          due_moves.emplace_back(std::bind_front(MoveReplica, std::cref(context_), entry.record,
+                                                 part, name, reason, stop_token));
         }
+      }
+    }
+  }
+  for (const proto::ResultReference& part : ListParts(entry.record)) {
+    if (part.record().replica_hosts_size() == 1) {
+      due_moves.emplace_back(std::bind_front(MoveReplica, std::cref(context_), entry.record, part,
+                                             /*host_name=*/"", MoveReason::kLoss, stop_token));
+    }
+    for (const std::string& name : part.record().replica_hosts()) {
+      if (!HasReplicaOn(entry.record.parts(0), name) &&
+          !ListPreferredHosts(context_, entry.record, part.record()).empty()) {
+        due_moves.emplace_back(std::bind_front(MoveToPreferredHost, std::cref(context_),
+                                               entry.record, part, name, stop_token));
       }
     }
   }

@@ -9,7 +9,8 @@
 namespace flockfork {
 
 // A duty of the pool's janitor. Deletes the images without a pin, and replaces the replicas that
-// are missing, or whose hosts are down or draining. Each copy has a thread of its own.
+// are missing, or whose hosts are down or draining. The added files follow the image file. Each
+// copy has a thread of its own.
 class ImageRepair {
  public:
   explicit ImageRepair(const ClusterContext& context) : context_(context) {}

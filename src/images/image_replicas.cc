@@ -6,6 +6,7 @@
 #include "maintenance/host_context.h"
 #include "proto/image_service.grpc.pb.h"
 #include "results/replica_file.h"
+#include "results/replica_placement.h"
 #include "results/result_service.h"
 #include "rpc/status.h"
 #include "store/fork_store.h"
@@ -40,6 +41,52 @@ absl::Status ProbeReplica(const ClusterContext& context, const proto::ResultRefe
 int CountLiveReplicas(const ClusterContext& context, const proto::ResultReference& part) {
   const auto has_replica = [&](const auto& name) { return ProbeReplica(context, part, name).ok(); };
   return static_cast<int>(std::ranges::count_if(part.record().replica_hosts(), has_replica));
+}
+
+absl::Status ReplacePartHost(const ClusterContext& context, const proto::ResultReference& part,
+                             const std::string& old_name, const std::string& new_name) {
+  auto new_names = part.record().replica_hosts();
+  auto position = std::ranges::find(new_names, old_name);
+  if (position == new_names.end()) {
+    new_names.Add(std::string(new_name));
+  } else if (new_name.empty()) {
+    new_names.erase(position);
+  } else {
+    *position = new_name;
+  }
+  const std::string& image_id = part.key().fork_id();
+  const auto part_index = static_cast<int>(part.key().clone_id());
+  ImageCatalog catalog = GetImageCatalog(context);
+  // Clones that read further files change the rest of the record.
+  while (true) {
+    FF_ASSIGN_OR_RETURN(auto entry, catalog.ReadEntry(image_id, GetEtcdDeadline()));
+    if (part_index >= entry.record.parts_size() ||
+        entry.record.parts(part_index).SerializeAsString() != part.record().SerializeAsString()) {
+      return absl::AbortedError("another host has changed the replicas of image " + image_id);
+    }
+    *entry.record.mutable_parts(part_index)->mutable_replica_hosts() = new_names;
+    const absl::Status status = catalog.UpdateRecord(entry, GetEtcdDeadline());
+    if (absl::IsAborted(status)) continue;
+    FF_RETURN_IF_ERROR(status);
+    break;
+  }
+  spdlog::info("image_id={} replica moved from {} to {}", image_id,
+               old_name.empty() ? "no host" : old_name, new_name.empty() ? "no host" : new_name);
+  return absl::OkStatus();
+}
+
+std::vector<proto::HostReference> ListPreferredHosts(const ClusterContext& context,
+                                                     const proto::StoredImageRecord& record,
+                                                     const proto::ResultRecord& part) {
+  std::vector<proto::HostReference> hosts;
+  for (const proto::HostRecord& host :
+       context.hosts.GetLiveHosts(GetEtcdDeadline()).value_or(std::vector<proto::HostRecord>())) {
+    const std::string& name = host.host().name();
+    if (!host.is_draining() && HasReplicaOn(record.parts(0), name) && !HasReplicaOn(part, name)) {
+      hosts.push_back(host.host());
+    }
+  }
+  return hosts;
 }
 
 void RequestAudit(const ClusterContext& context, const proto::HostReference& host,

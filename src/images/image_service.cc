@@ -18,7 +18,7 @@ grpc::Status ImageService::LaunchImage(grpc::ServerContext* /*context*/,
 grpc::Status ImageService::AuditImage(grpc::ServerContext* /*context*/,
                                       const proto::AuditImageRequest* request,
                                       proto::ImageReply* /*reply*/) {
-  return ToGrpcStatus(audit_.DeleteObsoleteCopies(request->image_id(), /*min_surplus_age=*/0s));
+  return ToGrpcStatus(audit_.ReconcileCopies(request->image_id(), /*min_surplus_age=*/0s));
 }
 
 absl::StatusOr<std::string> ImageService::StartFork(const proto::LaunchImageRequest& request) {

@@ -126,7 +126,7 @@ absl::StatusOr<std::shared_ptr<const OpenedImage>> OpenedImages::OpenImage(
     if (images_.size() == kMaxOpenedImageCount) images_.pop_back();
     opened = images_.emplace_front(std::make_shared<OpenedImage>(std::move(image)));
   }
-  opened->files->LoadAddedFiles(record).IgnoreError();  // The parent's host has them too.
+  opened->files->LoadAddedFiles(record).IgnoreError();  // The queries that need them wait.
   return opened;
 }
 

@@ -20,9 +20,8 @@ absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
   etcd::TxnRequest request;
   JobStore::AppendCreation(request, record, spec);
   if (record.has_secret_spec()) {
-    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
-                        ReplicatedFiles(context).WriteFile(
-                            GetSecretSpecName(record.summary().job_id()), EncodeRecord(spec)));
+    FF_RETURN_IF_ERROR(ReplicatedFiles(context).WriteFile(
+        GetSecretSpecName(record.summary().job_id()), EncodeRecord(spec), request));
   }
   return request;
 }

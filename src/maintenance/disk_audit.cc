@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "maintenance/replica_repair.h"
+#include "maintenance/replica_rules.h"
 #include "results/clone_log.h"
 #include "results/replica_file.h"
 #include "store/fork_store.h"
@@ -89,7 +90,7 @@ absl::Status DiskAudit::CleanForkWithoutRecord(const std::string& fork_id) {
     const bool is_obsolete =
         tombstone.ok() && (!clone_id || IsReplicaObsolete(*tombstone, *clone_id, file));
     FF_RETURN_IF_ERROR(is_obsolete ? directory_.DeleteFile(fork_id, file.name)
-                                   : QuarantineFile(fork_id, file.name));
+                                   : QuarantineReplica(directory_, fork_id, file.name));
   }
   directory_.DeleteForkIfEmpty(fork_id);
   return absl::OkStatus();
@@ -143,7 +144,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica,
   const auto& [fork_id, clone_id, file] = replica;
   const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
   // A clone runs only once the record lists it, so etcd has lost that write.
-  if (absl::IsOutOfRange(state.status())) return QuarantineFile(fork_id, file.name);
+  if (absl::IsOutOfRange(state.status())) return QuarantineReplica(directory_, fork_id, file.name);
   if (!state.ok()) return absl::IsUnavailable(state.status()) ? state.status() : absl::OkStatus();
   const proto::MemberRecord& clone = state->members[clone_id];
   // While a clone runs, the commit of any of its files may be waiting for etcd.
@@ -155,7 +156,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica,
     return absl::OkStatus();
   }
   // etcd has lost the commit, so the record describes another attempt.
-  if (file.is_confirmed && !is_in_ledger) return QuarantineFile(fork_id, file.name);
+  if (file.is_confirmed && !is_in_ledger) return QuarantineReplica(directory_, fork_id, file.name);
   if (clone.is_result_ruled_out()) return directory_.DeleteFile(fork_id, file.name);
   // A kill ends the record first, and the clone's host then reports whether it had committed.
   const bool is_report_pending = state->record.is_killed() && !clone.has_exited();
@@ -163,7 +164,7 @@ absl::Status DiskAudit::CleanUnlistedReplica(const UnlistedReplica& replica,
     return absl::OkStatus();
   }
   // Either the clone's host was lost just before the commit, or etcd has lost the commit.
-  if (!clone.has_result()) return QuarantineFile(fork_id, file.name);
+  if (!clone.has_result()) return QuarantineReplica(directory_, fork_id, file.name);
   return directory_.DeleteFile(fork_id, file.name);
 }
 
@@ -186,53 +187,23 @@ absl::Status DiskAudit::CleanSurplusReplicas(std::vector<UnlistedReplica> replic
 
 absl::StatusOr<bool> DiskAudit::CheckSurplusReplica(const UnlistedReplica& replica,
                                                     const std::stop_token& stop_token) {
-  using Request = proto::VerifyReplicaRequest;
   const auto& [fork_id, clone_id, file] = replica;
   const auto state = ForkStore(context_.etcd).ReadMember(fork_id, clone_id, GetEtcdDeadline());
   if (absl::IsNotFound(state.status())) return false;
   FF_RETURN_IF_ERROR(state.status());
   const auto result = MakeResultReference(fork_id, clone_id, state->members[clone_id].result());
-  const auto& host_names = result.record().replica_hosts();
+  const std::string& host_name = context_.GetHostName();
   if (GetReplicaFileName(clone_id, result.record().digest()) != file.name ||
-      HasReplicaOn(result.record(), context_.GetHostName())) {
+      result.record().replica_hosts().empty() || HasReplicaOn(result.record(), host_name)) {
     return false;
   }
-
-  const bool is_old = file.age >= kMinOrphanAge;
   const ReplicaClient client = context_.MakeReplicaClient();
-  std::set<std::string> proven_names;
-  std::string lost_name;
-  absl::Status failure;
-  for (const std::string& name : host_names) {
-    absl::Status status = context_.hosts.FindLiveHost(name, GetEtcdDeadline()).status();
-    if (!status.ok() && lost_name.empty()) lost_name = name;
-    if (status.ok()) {
-      status = client.VerifyReplica(
-          name, result, is_old ? Request::CONFIRM_AND_READ : Request::CONFIRM, stop_token);
-    }
-    if (status.ok()) proven_names.insert(name);
-    if (absl::IsDataLoss(status)) lost_name = name;
-    failure.Update(AddContext(status, absl::StrCat("fork_id=", fork_id, " clone_id=", clone_id,
-                                                   " keeps a surplus replica: ", name)));
-  }
-  if (failure.ok()) return is_old && proven_names.size() >= kReplicaCount;
-  if (!proven_names.empty() || lost_name.empty()) return failure;
-
-  // This host was renamed, or etcd has lost the move of the result, or both listed hosts are lost.
-  FF_RETURN_IF_ERROR(
-      client.VerifyReplica(context_.GetHostName(), result, Request::CONFIRM_AND_READ, stop_token));
-  FF_RETURN_IF_ERROR(ReplicaPlacement(context_.etcd, client, stop_token)
-                         .ReplaceHost(result, lost_name, context_.GetHostName()));
-  return false;
-}
-
-absl::Status DiskAudit::QuarantineFile(const std::string& fork_id, const std::string& file_name) {
-  spdlog::warn(
-      "fork_id={} quarantining {}, which the ledger does not account for. If etcd was restored "
-      "from a backup, this can be a confirmed result",
-      fork_id, file_name);
-  GetMetrics().quarantined_files.Increment();
-  return directory_.QuarantineFile(fork_id, file_name);
+  return ReconcileSurplusReplica(
+      context_.hosts, host_name, DescribeListedResult(client, result, stop_token),
+      /*is_old=*/file.age >= kMinOrphanAge, [&](const std::string& old_name) {
+        return ReplicaPlacement(context_.etcd, client, stop_token)
+            .ReplaceHost(result, old_name, host_name);
+      });
 }
 
 absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_verify,

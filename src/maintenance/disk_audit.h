@@ -48,7 +48,6 @@ class DiskAudit {
   // it, lists this host instead.
   absl::StatusOr<bool> CheckSurplusReplica(const UnlistedReplica& replica,
                                            const std::stop_token& stop_token);
-  absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name);
   absl::Status CheckReplica(const ReplicaEntry& entry, bool should_verify,
                             const std::stop_token& stop_token);
 

@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
-#include "proto/control.grpc.pb.h"
 #include "results/replica_file.h"
-#include "rpc/status.h"
 #include "store/fork_store.h"
 #include "store/host_catalog.h"
 
@@ -34,17 +32,6 @@ absl::Status EvacuateReplica(const HostContext& context, const std::string& host
   return status;
 }
 
-absl::Status CheckUnlistedResults(const HostContext& context, const std::string& host_name) {
-  FF_ASSIGN_OR_RETURN(const auto host, context.hosts.FindLiveHost(host_name, GetEtcdDeadline()));
-  grpc::ClientContext call;
-  SetDeadline(call, Clock::now() + kReplicaProgressTimeout);
-  proto::EmptyReply reply;
-  const absl::Status status = FromGrpcStatus(proto::Control::Stub(context.channels.GetChannel(host))
-                                                 .CheckUnlistedResults(&call, {}, &reply));
-  // An upgrade drains the hosts that run an earlier release.
-  return absl::IsUnimplemented(status) ? absl::OkStatus() : status;
-}
-
 }  // namespace
 
 absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
@@ -61,32 +48,6 @@ absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
   FF_RETURN_IF_ERROR(
       ForkCatalog(context.etcd).DeleteReplicaEntry(host_name, entry, GetEtcdDeadline()));
   return std::nullopt;
-}
-
-absl::Status CheckEvacuation(const HostContext& context, const std::string& host_name,
-                             const std::stop_token& stop_token) {
-  FF_ASSIGN_OR_RETURN(const auto entries,
-                      ForkCatalog(context.etcd).ListReplicas(host_name, GetEtcdDeadline()));
-  if (entries.empty()) return CheckUnlistedResults(context, host_name);
-  const ReplicaEntry& entry = entries.front();
-  FF_ASSIGN_OR_RETURN(const auto result, ResolveReplicaEntry(context, host_name, entry));
-  if (!result) return absl::OkStatus();
-  std::vector<std::string> down_names;
-  for (const std::string& name : result->record().replica_hosts()) {
-    if (!context.hosts.FindLiveHost(name, GetEtcdDeadline()).ok()) {
-      down_names.push_back(name);
-      continue;
-    }
-    absl::Status status = context.MakeReplicaClient().VerifyReplica(
-        name, *result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token);
-    if (!absl::IsDataLoss(status)) return status;
-  }
-  if (down_names.size() != 1) return absl::OkStatus();
-  return absl::DataLossError(
-      absl::StrFormat("%1$s is down: only host %1$s can still have the result of clone %2$d of "
-                      "fork %3$s; start its daemon, or "
-                      "give the fork up with `flockfork remove %3$s`",
-                      down_names.front(), entry.clone_id, entry.fork_id));
 }
 
 absl::Status ReplicaRepair::RunPass(TimePoint now, const std::stop_token& stop_token,

@@ -17,12 +17,6 @@ namespace flockfork {
 absl::StatusOr<std::optional<proto::ResultReference>> ResolveReplicaEntry(
     const HostContext& context, const std::string& host_name, const ReplicaEntry& entry);
 
-// Checks the first result that the ledger lists on `host_name`. Returns DataLoss if one of its
-// hosts is down, and the other reports it as missing or corrupt. If it lists none, returns
-// the result of Control.CheckUnlistedResults.
-absl::Status CheckEvacuation(const HostContext& context, const std::string& host_name,
-                             const std::stop_token& stop_token);
-
 // Moves replicas away from hosts that are down, draining or no longer in the pool. Each host has a
 // thread of its own, so that a long copy delays no other host's repair.
 class ReplicaRepair {

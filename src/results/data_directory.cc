@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <optional>
 #include <thread>
 
 #include "base/file_io.h"
@@ -25,6 +26,7 @@ namespace fs = std::filesystem;
 constexpr char kFormatVersion[] = "3";
 constexpr char kInitialFormatVersion[] = "2";
 constexpr char kFormatFileName[] = "format-version";
+constexpr char kClusterIdFileName[] = "etcd-cluster-id";
 constexpr char kLockFileName[] = "lock";
 constexpr char kForksName[] = "forks";
 constexpr char kImagesName[] = "images";
@@ -75,15 +77,20 @@ absl::Status DeleteTree(const fs::path& path) {
   return absl::ErrnoToStatus(error.value(), "cannot delete " + path.string());
 }
 
+std::optional<std::chrono::seconds> ReadAge(const fs::path& path) {
+  std::error_code error;
+  const fs::file_time_type write_time = fs::last_write_time(path, error);
+  if (error) return std::nullopt;
+  return duration_cast<std::chrono::seconds>(fs::file_time_type::clock::now() - write_time);
+}
+
 std::vector<DataDirectory::Entry> ListEntries(const fs::path& path) {
   std::vector<DataDirectory::Entry> entries;
   std::error_code error;
   for (fs::directory_iterator next(path, error); next != fs::end(next); next.increment(error)) {
-    const fs::file_time_type write_time = next->last_write_time(error);
-    if (error) continue;  // Deleted meanwhile.
-    const auto age = fs::file_time_type::clock::now() - write_time;
-    entries.push_back({next->path().filename(), duration_cast<std::chrono::seconds>(age),
-                       IsConfirmed(next->path())});
+    const std::optional<std::chrono::seconds> age = ReadAge(next->path());
+    if (!age.has_value()) continue;  // Deleted meanwhile.
+    entries.push_back({next->path().filename(), *age, IsConfirmed(next->path())});
   }
   return entries;
 }
@@ -293,6 +300,12 @@ std::vector<DataDirectory::Entry> DataDirectory::ListFiles(const std::string& fo
   return fork_path.ok() ? ListEntries(*fork_path) : std::vector<Entry>();
 }
 
+std::chrono::seconds DataDirectory::ReadFileAge(const std::string& fork_id,
+                                                const std::string& file_name) const {
+  const auto fork_path = GetForkPath(fork_id);
+  return fork_path.ok() ? ReadAge(*fork_path / file_name).value_or(0s) : 0s;
+}
+
 absl::Status DataDirectory::DeleteFile(const std::string& fork_id,
                                        const std::string& file_name) const {
   FF_ASSIGN_OR_RETURN(const fs::path fork_path, GetForkPath(fork_id));
@@ -310,6 +323,11 @@ absl::Status DataDirectory::DeleteFileIf(
   const bool is_allowed = pending_deletions_.extract(deletion).mapped();
   return is_allowed && should_delete.value_or(false) ? DeleteFile(fork_id, file_name)
                                                      : should_delete.status();
+}
+
+void DataDirectory::CancelDeletion(const std::string& fork_id, const std::string& file_name) const {
+  const absl::MutexLock lock(&confirmation_mutex_);
+  CancelDeletions({fork_id, file_name});
 }
 
 void DataDirectory::CancelDeletions(const FileKey& file) const {
@@ -334,13 +352,19 @@ void DataDirectory::RecoverQuarantinedFile(const std::string& fork_id,
   const auto fork_path = GetForkPath(fork_id);
   const fs::path source = path_ / kQuarantineName / fork_id / file_name;
   if (fork_path.ok() && access(source.c_str(), F_OK) == 0 &&
-      access((*fork_path / file_name).c_str(), F_OK) != 0 && CreateDirectory(*fork_path).ok()) {
+      access((*fork_path / file_name).c_str(), F_OK) != 0 &&
+      CreateDirectory(fork_path->parent_path()).ok() && CreateDirectory(*fork_path).ok()) {
     RenamePath(source, *fork_path / file_name).IgnoreError();
   }
 }
 
 std::vector<DataDirectory::Entry> DataDirectory::ListQuarantinedForks() const {
   return ListEntries(path_ / kQuarantineName);
+}
+
+std::vector<DataDirectory::Entry> DataDirectory::ListQuarantinedFiles(
+    const std::string& fork_id) const {
+  return ListEntries(path_ / kQuarantineName / fork_id);
 }
 
 std::vector<fs::path> DataDirectory::ListQuarantinedFiles() const {
@@ -350,6 +374,16 @@ std::vector<fs::path> DataDirectory::ListQuarantinedFiles() const {
     for (const Entry& file : ListEntries(fork_path)) paths.push_back(fork_path / file.name);
   }
   return paths;
+}
+
+uint64_t DataDirectory::ReadClusterId() const {
+  uint64_t cluster_id = 0;
+  return absl::SimpleAtoi(ReadMetadataFile(path_ / kClusterIdFileName), &cluster_id) ? cluster_id
+                                                                                     : 0;
+}
+
+absl::Status DataDirectory::WriteClusterId(uint64_t cluster_id) const {
+  return WriteMetadataFile(kClusterIdFileName, absl::StrCat(cluster_id));
 }
 
 void DataDirectory::ReportDamage(FileKey file) const {
@@ -382,6 +416,7 @@ absl::Status DataDirectory::WriteMetadataFile(const std::string& file_name,
 }
 
 absl::StatusOr<fs::path> DataDirectory::GetForkPath(const std::string& fork_id) const {
+  if (fork_id == kJobReplicasId) return path_ / fork_id;
   if (IsImageId(fork_id)) return path_ / kImagesName / fork_id;
   FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
   return path_ / kForksName / fork_id;

@@ -35,8 +35,11 @@ class TemporaryFile {
   UniqueFd fd_;
 };
 
+// In place of a fork's ID, selects the replicas of the job history and of jobs' credentials.
+inline constexpr char kJobReplicasId[] = "job-replicas";
+
 // One host's results and logs, in one directory for each fork. Each `fork_id` can also be the ID
-// of a stored image. Thread-safe.
+// of a stored image, or kJobReplicasId. Thread-safe.
 class DataDirectory {
  public:
   // Creates `path` if necessary. Fails if it has another format version or another process uses it.
@@ -90,11 +93,15 @@ class DataDirectory {
   std::vector<Entry> ListForks() const;
   std::vector<Entry> ListImages() const;
   std::vector<Entry> ListFiles(const std::string& fork_id) const;
+  // Returns 0 if the file does not exist.
+  std::chrono::seconds ReadFileAge(const std::string& fork_id, const std::string& file_name) const;
   absl::Status DeleteFile(const std::string& fork_id, const std::string& file_name) const;
   // Deletes the file if `is_obsolete` returns true, unless it was published or confirmed during
   // that call: another host then relies on it.
   absl::Status DeleteFileIf(const std::string& fork_id, const std::string& file_name,
                             absl::FunctionRef<absl::StatusOr<bool>()> is_obsolete) const;
+  // Has the same effect on those calls as a confirmation.
+  void CancelDeletion(const std::string& fork_id, const std::string& file_name) const;
   void DeleteForkIfEmpty(const std::string& fork_id) const;
 
   // Moves a file to the directory `quarantine`, where nothing deletes it.
@@ -102,7 +109,12 @@ class DataDirectory {
   // Moves a file back from there, unless its name is in use.
   void RecoverQuarantinedFile(const std::string& fork_id, const std::string& file_name) const;
   std::vector<Entry> ListQuarantinedForks() const;
+  std::vector<Entry> ListQuarantinedFiles(const std::string& fork_id) const;
   std::vector<std::filesystem::path> ListQuarantinedFiles() const;
+
+  // The ID of the etcd cluster whose ledger describes the files. 0 if none has been recorded.
+  uint64_t ReadClusterId() const;
+  absl::Status WriteClusterId(uint64_t cluster_id) const;
 
   // Tells the disk audit that a read has found a file corrupt or missing.
   using FileKey = ChunkHashCache::FileKey;

@@ -44,7 +44,10 @@ absl::StatusOr<std::vector<std::filesystem::path>> FindUnlistedResults(
   }
   // Last, so that a concurrent audit hides no file.
   for (std::filesystem::path& path : directory.ListQuarantinedFiles()) {
-    if (ParseReplicaFileName(path.filename().string())) paths.push_back(std::move(path));
+    if (ParseReplicaFileName(path.filename().string()) ||
+        path.parent_path().filename() == kJobReplicasId) {
+      paths.push_back(std::move(path));
+    }
   }
   return paths;
 }

@@ -10,7 +10,8 @@ namespace flockfork {
 class EtcdClient;
 
 // Returns the paths of the results in `directory` that the ledger lacks: those in quarantine, and
-// the confirmed ones that the disk audit has yet to move there.
+// the confirmed ones that the disk audit has yet to move there. Quarantined parts of stored images
+// and of the job history count too.
 absl::StatusOr<std::vector<std::filesystem::path>> FindUnlistedResults(
     const DataDirectory& directory, EtcdClient& etcd);
 

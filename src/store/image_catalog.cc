@@ -75,16 +75,6 @@ absl::StatusOr<std::vector<ImageCatalog::Entry>> ImageCatalog::ListEntries(TimeP
   return entries;
 }
 
-absl::StatusOr<size_t> ImageCatalog::CountReplicas(const std::string& host_name,
-                                                   TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const std::vector<Entry> entries, ListEntries(deadline));
-  return std::ranges::count_if(entries, [&](const Entry& entry) {
-    return std::ranges::any_of(entry.record.parts(), [&](const proto::ResultRecord& part) {
-      return std::ranges::count(part.replica_hosts(), host_name) > 0;
-    });
-  });
-}
-
 absl::Status ImageCatalog::UpdateRecord(const Entry& entry, TimePoint deadline) {
   const std::string& image_id = entry.record.image_id();
   const std::string key = kRecordPrefix + image_id;

@@ -35,8 +35,6 @@ class ImageCatalog {
   absl::StatusOr<Entry> ReadEntry(const std::string& image_id, TimePoint deadline);
   // Omits corrupt records.
   absl::StatusOr<std::vector<Entry>> ListEntries(TimePoint deadline);
-  // Returns the number of images that list a replica on `host_name`.
-  absl::StatusOr<size_t> CountReplicas(const std::string& host_name, TimePoint deadline);
   // Returns Aborted unless the record still has the revision of `entry`.
   absl::Status UpdateRecord(const Entry& entry, TimePoint deadline);
   // Returns whether the image is gone.

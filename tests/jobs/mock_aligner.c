@@ -1,10 +1,19 @@
 /* Usage: mock_aligner FASTQ_PATH
  * Writes one SAM record for each read, whose name is its position. A comment after the name is a
- * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, or "fail". */
+ * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, "check PATH", which fails
+ * unless that file starts with "y", or "fail". */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+static int ReadFirstByte(const char* path) {
+  FILE* file = fopen(path, "re");
+  if (file == NULL) return EOF;
+  const int byte = fgetc(file);
+  fclose(file);
+  return byte;
+}
 
 int main(int argument_count, char** arguments) {
   FILE* input = argument_count == 2 ? fopen(arguments[1], "re") : NULL;
@@ -18,7 +27,8 @@ int main(int argument_count, char** arguments) {
     const size_t position = strtoul(line + 1, &command, 10);
     if (strncmp(command, " sleep ", 7) == 0) usleep(strtoul(command + 7, NULL, 10));
     while (strncmp(command, " wait ", 6) == 0 && access(command + 6, F_OK) == 0) usleep(20000);
-    if (strcmp(command, " fail") == 0) {
+    if (strcmp(command, " fail") == 0 ||
+        (strncmp(command, " check ", 7) == 0 && ReadFirstByte(command + 7) != 'y')) {
       fputs("mock_aligner: invalid read\n", stderr);
       return EXIT_FAILURE;
     }

@@ -74,6 +74,25 @@ def test_drain_waits_for_a_job_that_the_host_submits(create_pool, tmp_path):
     assert drain.wait(timeout=60) == 0
 
 
+def test_drain_waits_for_a_job_that_has_lost_its_fork_with_the_lease(create_pool, tmp_path):
+    pool = create_pool(4)
+    client = Client(pool, tmp_path)
+    client.start_ready_parent()
+    job, _ = client.start_gated_job("--host=host1", "--clone-hosts=host2,host3")
+    job.send_signal(signal.SIGSTOP)  # It cannot fork again.
+    pool.inject_fault("host1", "isolate")
+    wait_until(lambda: all(fork["state"] != "running" for fork in pool.read_json("forks")))
+    pool.inject_fault("host1", "heal")
+    wait_until(lambda: pool.read_json("hosts")[1]["state"] != "down")
+    pool.inject_fault("host1", "restart")  # The daemon no longer knows the job's task queue.
+    drain = pool.start_command("drain", "host1")
+    assert "1 served forks" in drain.stderr.readline()
+    job.send_signal(signal.SIGCONT)
+    (tmp_path / "gate").unlink()
+    assert read_output(job) == EXPECTED_OUTPUT
+    assert drain.wait(timeout=60) == 0
+
+
 def test_drain_waits_for_a_job_that_has_not_forked_again_yet(create_pool, tmp_path):
     pool = create_pool(4)
     client = Client(pool, tmp_path)

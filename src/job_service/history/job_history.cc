@@ -1,6 +1,6 @@
 #include "job_service/history/job_history.h"
 
-#include <spdlog/spdlog.h>
+#include <absl/strings/escaping.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -27,16 +27,40 @@ std::string EncodeList(const proto::JobRecordList& list) {
   return frame;
 }
 
-absl::StatusOr<proto::JobRecordList> ReadList(const ReplicatedFiles& files,
-                                              const proto::ReplicatedFile& file) {
-  FF_ASSIGN_OR_RETURN(const std::string frame, files.ReadFile(file));
+absl::StatusOr<proto::JobRecordList> DecodeList(const std::string& frame) {
   std::string bytes(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
   proto::JobRecordList list;
   if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) == bytes.size() &&
       list.ParseFromString(bytes)) {
     return list;
   }
-  return absl::DataLossError("cannot decode " + file.name());
+  return absl::DataLossError("cannot decode a segment");
+}
+
+// Returns Aborted if the listing of `file` has changed since its read, or has been deleted.
+absl::StatusOr<proto::JobRecordList> ReadList(const ReplicatedFiles& files,
+                                              const proto::ReplicatedFile& file) {
+  const absl::StatusOr<std::string> frame = files.ReadFile(file);
+  absl::StatusOr<proto::JobRecordList> list = frame.ok() ? DecodeList(*frame) : frame.status();
+  if (list.ok()) return list;
+  const absl::StatusOr<proto::ReplicatedFile> current = files.FindFile(file.name());
+  if (current.ok() ? files.DescribeFile(*current).host_names != files.DescribeFile(file).host_names
+                   : absl::IsNotFound(current.status())) {
+    return absl::AbortedError(file.name() + " has been moved or deleted");
+  }
+  return absl::Status(
+      list.status().code(),
+      absl::StrFormat("a part of the job history is unreadable: %s. Bring back one of its hosts "
+                      "with its disk, or have root give its jobs up with `flockfork remove %s`",
+                      list.status().message(), GetFileOwnerName(file.name())));
+}
+
+bool IsJobRemoved(const proto::HistorySegment& segment, const std::string& job_id) {
+  return std::ranges::count(segment.removed_job_ids(), job_id) > 0;
+}
+
+etcd::Operation MakeTombstonePut(const std::string& segment_name) {
+  return MakeRecordPut(kTombstonePrefix + segment_name, proto::ForkTombstone());
 }
 
 uint32_t HashJobKey(const proto::JobSummary& summary) {
@@ -48,7 +72,8 @@ bool HoldsJobKey(const proto::JobSummary& summary) {
 }
 
 bool MayContainJob(const proto::HistorySegment& segment, const std::string& job_id) {
-  return segment.min_job_id() <= job_id && job_id <= segment.max_job_id();
+  return segment.min_job_id() <= job_id && job_id <= segment.max_job_id() &&
+         !IsJobRemoved(segment, job_id);
 }
 
 proto::HistorySegment DescribeSegment(const proto::JobRecordList& list) {
@@ -64,8 +89,6 @@ proto::HistorySegment DescribeSegment(const proto::JobRecordList& list) {
         GetJobStateBit(summary.state());
     if (HoldsJobKey(summary)) segment.add_key_hashes(HashJobKey(summary));
   }
-  segment.set_name(absl::StrFormat("%s%013x-%08x", kSegmentNamePrefix,
-                                   segment.max_finished_unix_us(), GenerateRandom<uint32_t>()));
   return segment;
 }
 
@@ -78,6 +101,8 @@ absl::Status RetryAfterConflicts(absl::FunctionRef<absl::Status()> operation) {
 }
 
 }  // namespace
+
+bool IsSegmentName(const std::string& name) { return name.starts_with(kSegmentNamePrefix); }
 
 bool JobFilter::Matches(const proto::JobSummary& summary) const {
   return (state_mask & GetJobStateBit(summary.state())) != 0 &&
@@ -100,15 +125,20 @@ absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(
     const absl::StatusOr<proto::ReplicatedFile> file = files_.FindFile(segment.name() + suffix);
     if (absl::IsNotFound(file.status())) return absl::AbortedError(file.status().message());
     FF_RETURN_IF_ERROR(file.status());
-    absl::StatusOr<proto::JobRecordList> list = ReadList(files_, *file);
-    return absl::IsDataLoss(list.status()) ? proto::JobRecordList() : std::move(list);
+    return ReadList(files_, *file);
   };
   FF_ASSIGN_OR_RETURN(proto::JobRecordList list, read_list(kSummariesSuffix));
-  FF_ASSIGN_OR_RETURN(const proto::JobRecordList logs, read_list(kLogsSuffix));
-  for (int index = 0; index < std::min(list.records_size(), logs.records_size()); ++index) {
-    list.mutable_records(index)->set_log_tail(logs.records(index).log_tail());
+  const absl::StatusOr<proto::JobRecordList> logs = read_list(kLogsSuffix);
+  if (!absl::IsDataLoss(logs.status())) FF_RETURN_IF_ERROR(logs.status());
+  proto::JobRecordList remaining;
+  for (int index = 0; index < list.records_size(); ++index) {
+    proto::JobRecord& record = *list.mutable_records(index);
+    record.set_log_tail(logs.ok() && index < logs->records_size()
+                            ? logs->records(index).log_tail()
+                            : "flockfork: both replicas of this job's log are lost\n");
+    if (!IsJobRemoved(segment, record.summary().job_id())) remaining.add_records()->Swap(&record);
   }
-  return list;
+  return remaining;
 }
 
 absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
@@ -199,18 +229,15 @@ absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
   });
   if (history.segments.empty()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const auto files, files_.ListFiles(kSegmentNamePrefix));
-  const auto read_summaries = [&](const std::string& name, proto::JobReply& reply) {
-    const auto file = files.find(name);
-    if (file == files.end()) return absl::AbortedError(name + " has been replaced");
-    absl::StatusOr<proto::JobRecordList> list = ReadList(files_, file->second);
-    if (absl::IsDataLoss(list.status())) {
-      if (!files_.FindFile(name).ok()) return absl::AbortedError(name + " has been replaced");
-      spdlog::error("a part of the history of jobs is lost: {}", list.status().ToString());
-      return absl::OkStatus();
-    }
-    FF_RETURN_IF_ERROR(list.status());
-    for (proto::JobRecord& record : *list->mutable_records()) {
-      if (filter.Matches(record.summary())) reply.add_summaries()->Swap(record.mutable_summary());
+  const auto read_summaries = [&](const proto::HistorySegment& segment,
+                                  proto::JobReply& reply) -> absl::Status {
+    const auto file = files.find(segment.name() + kSummariesSuffix);
+    if (file == files.end()) return absl::AbortedError(segment.name() + " has been deleted");
+    FF_ASSIGN_OR_RETURN(proto::JobRecordList list, ReadList(files_, file->second));
+    for (proto::JobRecord& record : *list.mutable_records()) {
+      if (filter.Matches(record.summary()) && !IsJobRemoved(segment, record.summary().job_id())) {
+        reply.add_summaries()->Swap(record.mutable_summary());
+      }
     }
     return absl::OkStatus();
   };
@@ -218,8 +245,7 @@ absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
     const size_t batch_size = std::min(segments.size(), kSegmentsPerBatch);
     std::vector<std::pair<absl::Status, proto::JobReply>> results(batch_size);
     RunInParallel(batch_size, kConcurrentReadCount, [&](size_t index) {
-      results[index].first =
-          read_summaries(segments[index].name() + kSummariesSuffix, results[index].second);
+      results[index].first = read_summaries(segments[index], results[index].second);
     });
     for (auto& [status, reply] : results) FF_RETURN_IF_ERROR(status.ok() ? consume(reply) : status);
     segments = segments.subspan(batch_size);
@@ -227,34 +253,70 @@ absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
   return absl::OkStatus();
 }
 
-absl::Status JobHistory::ReplaceSegment(const proto::HistorySegment* previous,
-                                        proto::JobRecordList records, int64_t version) const {
-  etcd::TxnRequest request;
+absl::Status JobHistory::ChangeHistory(etcd::TxnRequest request, int64_t version) const {
   *request.add_comparisons() = RequireRevision(kHistoryVersionKey, version);
   *request.add_on_success() = MakePut(kHistoryVersionKey, "");
-  std::vector<proto::ReplicatedFile> obsolete_files;
-  if (previous != nullptr) {
-    *request.add_on_success() = MakeDelete(kHistorySegmentPrefix + previous->name());
-    *request.add_on_success() = MakePrefixDelete(kReplicatedFilePrefix + previous->name());
-    FF_ASSIGN_OR_RETURN(const auto files, files_.ListFiles(previous->name()));
-    for (const auto& [name, file] : files) obsolete_files.push_back(file);
-  }
-  if (!records.records().empty()) {
-    const proto::HistorySegment segment = DescribeSegment(records);
-    proto::JobRecordList logs;
-    for (proto::JobRecord& record : *records.mutable_records()) {
-      logs.add_records()->mutable_log_tail()->swap(*record.mutable_log_tail());
-    }
-    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
-                        files_.WriteFile(segment.name() + kLogsSuffix, EncodeList(logs)));
-    FF_ASSIGN_OR_RETURN(*request.add_on_success(),
-                        files_.WriteFile(segment.name() + kSummariesSuffix, EncodeList(records)));
-    *request.add_on_success() = MakeRecordPut(kHistorySegmentPrefix + segment.name(), segment);
-  }
   FF_ASSIGN_OR_RETURN(const auto result, context_.etcd.RunTransaction(request, GetEtcdDeadline()));
-  if (!result.response.succeeded()) return absl::AbortedError("the history of jobs has changed");
-  for (const proto::ReplicatedFile& file : obsolete_files) files_.DeleteReplicas(file);
+  return result.response.succeeded() ? absl::OkStatus()
+                                     : absl::AbortedError("the history of jobs has changed");
+}
+
+absl::Status JobHistory::AddSegment(proto::JobRecordList records, int64_t version) const {
+  if (records.records().empty()) return absl::OkStatus();
+  proto::HistorySegment segment = DescribeSegment(records);
+  proto::JobRecordList logs;
+  for (proto::JobRecord& record : *records.mutable_records()) {
+    logs.add_records()->mutable_log_tail()->swap(*record.mutable_log_tail());
+  }
+  const std::string log_frame = EncodeList(logs);
+  const std::string summary_frame = EncodeList(records);
+  // A repeated attempt has the same name, and so leaves no further files and tombstones.
+  const std::string digest = ComputeSha256(absl::StrCat(version, summary_frame, log_frame));
+  const std::string name =
+      absl::StrFormat("%s%013x-%s", kSegmentNamePrefix, segment.max_finished_unix_us(),
+                      absl::BytesToHexString(digest.substr(0, sizeof(uint64_t))));
+  segment.set_name(name);
+  // Hosts delete the files of an attempt that is interrupted, instead of quarantining them.
+  FF_RETURN_IF_ERROR(RunOperationIf(context_.etcd, RequireRevision(kHistoryVersionKey, version),
+                                    MakeTombstonePut(name), GetEtcdDeadline())
+                         .status());
+  etcd::TxnRequest request;
+  FF_RETURN_IF_ERROR(files_.WriteFile(name + kLogsSuffix, log_frame, request));
+  FF_RETURN_IF_ERROR(files_.WriteFile(name + kSummariesSuffix, summary_frame, request));
+  *request.add_on_success() = MakeRecordPut(kHistorySegmentPrefix + name, segment);
+  *request.add_on_success() = MakeDelete(kTombstonePrefix + name);
+  return ChangeHistory(std::move(request), version);
+}
+
+absl::Status JobHistory::DeleteSegment(const std::string& name, bool deletes_files) const {
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue version,
+                      JobStore(context_.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
+  etcd::TxnRequest request;
+  *request.add_on_success() = MakeDelete(kHistorySegmentPrefix + name);
+  *request.add_on_success() = MakePrefixDelete(kReplicatedFilePrefix + name + ".");
+  if (!deletes_files) return ChangeHistory(std::move(request), version.mod_revision());
+  *request.add_on_success() = MakeTombstonePut(name);
+  FF_ASSIGN_OR_RETURN(const auto files, files_.ListFiles(name + "."));
+  FF_RETURN_IF_ERROR(ChangeHistory(std::move(request), version.mod_revision()));
+  for (const auto& [file_name, file] : files) files_.DeleteReplicas(file);
   return absl::OkStatus();
+}
+
+absl::Status JobHistory::RemoveLostSegment(const std::string& name) const {
+  return RetryAfterConflicts([&]() -> absl::Status {
+    FF_ASSIGN_OR_RETURN(
+        const etcd::KeyValue entry,
+        JobStore(context_.etcd).ReadKey(kHistorySegmentPrefix + name, GetEtcdDeadline()));
+    if (entry.mod_revision() == 0) {
+      return absl::NotFoundError("the job history has no segment " + absl::CEscape(name));
+    }
+    if (const auto segment = DecodeRecord<proto::HistorySegment>(entry);
+        segment.ok() && ReadSegment(*segment).ok()) {
+      return absl::FailedPreconditionError(
+          name + " is readable; remove its jobs one by one, or drain its hosts to move it");
+    }
+    return DeleteSegment(name, /*deletes_files=*/false);
+  });
 }
 
 absl::Status JobHistory::DeleteFinalRecord(const etcd::KeyValue& entry, bool is_archived) const {
@@ -278,18 +340,19 @@ absl::Status JobHistory::RemoveJob(const std::string& job_id) const {
     FF_RETURN_IF_ERROR(DeleteFinalRecord(entry, /*is_archived=*/false));
   }
   return RetryAfterConflicts([&]() -> absl::Status {
-    FF_ASSIGN_OR_RETURN(const SegmentList history, ListSegments());
-    for (const proto::HistorySegment& segment : history.segments) {
+    FF_ASSIGN_OR_RETURN(SegmentList history, ListSegments());
+    etcd::TxnRequest request;
+    for (proto::HistorySegment& segment : history.segments) {
       if (!MayContainJob(segment, job_id)) continue;
       FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
-      proto::JobRecordList remaining;
-      for (const proto::JobRecord& record : list.records()) {
-        if (record.summary().job_id() != job_id) *remaining.add_records() = record;
-      }
-      if (remaining.records_size() == list.records_size()) continue;
-      FF_RETURN_IF_ERROR(ReplaceSegment(&segment, std::move(remaining), history.version));
+      const auto is_job = [&](const auto& record) { return record.summary().job_id() == job_id; };
+      if (std::ranges::none_of(list.records(), is_job)) continue;
+      // The files do not change, because a backup of etcd may list them.
+      segment.add_removed_job_ids(job_id);
+      *request.add_on_success() = MakeRecordPut(kHistorySegmentPrefix + segment.name(), segment);
     }
-    return absl::OkStatus();
+    if (request.on_success().empty()) return absl::OkStatus();
+    return ChangeHistory(std::move(request), history.version);
   });
 }
 
@@ -315,7 +378,7 @@ absl::StatusOr<bool> JobHistory::ArchiveRecords(int64_t expiry_unix_us) const {
     if (!IsRecordIntact(entry)) continue;
     FF_ASSIGN_OR_RETURN(*list.add_records(), DecodeRecord<proto::JobRecord>(entry));
   }
-  FF_RETURN_IF_ERROR(ReplaceSegment(nullptr, std::move(list), version.mod_revision()));
+  FF_RETURN_IF_ERROR(AddSegment(std::move(list), version.mod_revision()));
   std::vector<absl::Status> statuses(range.entries_size());
   RunInParallel(statuses.size(), kConcurrentReadCount, [&](size_t index) {
     statuses[index] =
@@ -335,9 +398,7 @@ absl::StatusOr<bool> JobHistory::DeleteOldestSegment(int64_t expiry_unix_us) con
       segment.max_finished_unix_us() >= expiry_unix_us) {
     return false;
   }
-  FF_ASSIGN_OR_RETURN(const etcd::KeyValue version,
-                      JobStore(context_.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
-  FF_RETURN_IF_ERROR(ReplaceSegment(&segment, {}, version.mod_revision()));
+  FF_RETURN_IF_ERROR(DeleteSegment(segment.name(), /*deletes_files=*/true));
   return true;
 }
 

@@ -13,6 +13,9 @@ struct HistoryLimits {
   Duration max_age = 30 * 24h;
 };
 
+// Also true for the names of a segment's files.
+bool IsSegmentName(const std::string& name);
+
 struct JobFilter {
   bool Matches(const proto::JobSummary& summary) const;
 
@@ -22,7 +25,8 @@ struct JobFilter {
 };
 
 // All jobs of the pool: those in etcd, and the older final ones in immutable segments, each of
-// which is two ReplicatedFiles. Thread-safe.
+// which is two ReplicatedFiles. A call that needs a segment fails if it cannot read that.
+// Thread-safe.
 class JobHistory {
  public:
   using SummaryConsumer = std::function<absl::Status(proto::JobReply&)>;
@@ -39,6 +43,8 @@ class JobHistory {
   absl::Status ListJobs(const JobFilter& filter, const SummaryConsumer& consume) const;
   // The job is final.
   absl::Status RemoveJob(const std::string& job_id) const;
+  // Gives up the jobs of a segment. Refuses one that is readable.
+  absl::Status RemoveLostSegment(const std::string& name) const;
 
   // Moves final records from etcd to new segments, and deletes what exceeds the limits.
   absl::Status CompactRecords(int64_t now_unix_us, const std::stop_token& stop_token) const;
@@ -50,15 +56,16 @@ class JobHistory {
   };
 
   absl::StatusOr<SegmentList> ListSegments() const;
-  // Returns Aborted if the segment has been replaced.
+  // Omits the removed jobs. Returns Aborted if the segment has been deleted.
   absl::StatusOr<proto::JobRecordList> ReadSegment(const proto::HistorySegment& segment) const;
   absl::StatusOr<std::optional<proto::JobRecord>> FindArchivedJob(
       const proto::JobSummary& pattern) const;
   absl::Status ListArchivedJobs(const JobFilter& filter, const SummaryConsumer& consume) const;
-  // Adds a segment with `records`, if any, and deletes `previous`, unless it is null. Returns
-  // Aborted if the history no longer has `version`.
-  absl::Status ReplaceSegment(const proto::HistorySegment* previous, proto::JobRecordList records,
-                              int64_t version) const;
+  // Runs `request`, or returns Aborted if the history no longer has `version`.
+  absl::Status ChangeHistory(etcd::TxnRequest request, int64_t version) const;
+  absl::Status AddSegment(proto::JobRecordList records, int64_t version) const;
+  // Without `deletes_files`, the hosts quarantine the replicas that they still have.
+  absl::Status DeleteSegment(const std::string& name, bool deletes_files) const;
   absl::Status DeleteFinalRecord(const etcd::KeyValue& entry, bool is_archived) const;
   // These two return whether they have changed the history.
   absl::StatusOr<bool> ArchiveRecords(int64_t expiry_unix_us) const;

@@ -1,8 +1,13 @@
 #include "job_service/history/job_history.h"
 
+#include "base/parallel.h"
 #include "base/test_support.h"
+#include "base/text_file.h"
 #include "images/parent_service.h"
+#include "job_service/history/file_audit.h"
+#include "job_service/history/file_repair.h"
 #include "protocol/job_id.h"
+#include "store/host_catalog.h"
 #include "store/testing/test_etcd.h"
 
 namespace flockfork {
@@ -15,7 +20,8 @@ constexpr HistoryLimits kLimits = {.segment_job_count = 4, .max_segment_count = 
 // One run of the parts of a daemon that store the history.
 struct HistoryHost {
   HistoryHost(TestEtcd& etcd, const std::filesystem::path& path)
-      : directory(GetValue(DataDirectory::Open(path, /*min_free_bytes=*/0))) {
+      : directory(GetValue(DataDirectory::Open(path, /*min_free_bytes=*/0))),
+        replicas(path.filename(), *directory) {
     proto::HostRecord record;
     proto::HostReference& host = *record.mutable_host();
     host.set_name(path.filename());
@@ -29,7 +35,7 @@ struct HistoryHost {
   ~HistoryHost() { server->Shutdown(std::chrono::system_clock::now()); }
 
   std::unique_ptr<DataDirectory> directory;
-  ReplicaDirectory replicas{*directory};
+  ReplicaDirectory replicas;
   std::unique_ptr<grpc::Server> server;
   std::unique_ptr<HostRegistry> registry;
 };
@@ -75,6 +81,17 @@ class JobHistoryTest : public ::testing::Test {
     return GetValue(history_.FindEarlierSubmission(summary)).value_or(JobSummary()).job_id();
   }
 
+  std::vector<std::filesystem::path> ListReplicaPaths() const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& host : hosts_) {
+      for (const DataDirectory::Entry& file : host->directory->ListFiles(kJobReplicasId)) {
+        paths.push_back(GetValue(host->directory->GetForkPath(kJobReplicasId)) / file.name);
+      }
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
   TestEtcd etcd_;
   TemporaryDirectory directory_;
   std::array<std::unique_ptr<HistoryHost>, 4> hosts_{StartHost(0), StartHost(1), StartHost(2),
@@ -116,10 +133,90 @@ TEST_F(JobHistoryTest, OldestJobsExpireByCountAndByAge) {
   EXPECT_TRUE(GetValue(ReplicatedFiles(context_).ListFiles("")).empty());
 }
 
+TEST_F(JobHistoryTest, ConcurrentRemovalsSkipNoJobAndChangeNoFile) {
+  AddJobs(8);
+  const std::vector<std::filesystem::path> paths = ListReplicaPaths();
+  RunInParallel(6, 6, [&](size_t index) { EXPECT_TRUE(history_.RemoveJob(job_ids_[index]).ok()); });
+  EXPECT_EQ(CountJobs(), 2);
+  EXPECT_EQ(ListReplicaPaths(), paths);
+}
+
+TEST_F(JobHistoryTest, LostSegmentFailsTheCallsThatNeedItUntilItIsRemoved) {
+  AddJobs(8);
+  const std::string name = GetValue(ReplicatedFiles(context_).ListFiles("")).begin()->first;
+  for (const std::filesystem::path& path : ListReplicaPaths()) {
+    if (path.stem() == GetFileOwnerName(name)) remove(path);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(history_.ListJobs({}, [](auto&) { return absl::OkStatus(); })));
+  EXPECT_TRUE(absl::IsDataLoss(history_.FindJob(job_ids_[2]).status()));
+  JobSummary summary;
+  summary.set_job_id(GenerateJobId(GetUnixMicroseconds(), /*owner_uid=*/0));
+  summary.set_job_key("key2");
+  EXPECT_TRUE(absl::IsDataLoss(history_.FindEarlierSubmission(summary).status()));
+  EXPECT_EQ(FindJobByKey(1, "key5"), job_ids_[5]);
+  EXPECT_EQ(FindJobByKey(0, "new"), "");
+
+  ASSERT_OK(history_.RemoveLostSegment(GetFileOwnerName(name)));
+  EXPECT_EQ(CountJobs(), 4);
+  EXPECT_EQ(FindJobByKey(0, "key2"), "");
+}
+
+TEST_F(JobHistoryTest, ScrubReplacesEachCorruptOrUnreadableReplica) {
+  AddJobs(12);
+  const ReplicatedFiles files(context_);
+  const auto are_all_intact = [&] {
+    return std::ranges::all_of(GetValue(files.ListFiles("")), [&](const auto& item) {
+      return VerifyListedReplicas(host_directory_, files.DescribeFile(item.second), true)
+                 .verified_count == kReplicaCount;
+    });
+  };
+  FileRepair repair(context_);
+  TimePoint now = Clock::now();
+  for (const std::filesystem::path& path : ListReplicaPaths()) {
+    remove(path);
+    // Each read of that file fails with EIO.
+    std::filesystem::create_symlink("/proc/self/mem", path);
+    ASSERT_FALSE(are_all_intact());
+    ASSERT_TRUE(WaitUntil([&] {
+      return repair.RunPass(now += FileRepair::kScrubInterval, {}).ok() && are_all_intact();
+    }));
+  }
+}
+
+TEST_F(JobHistoryTest, FileIsNotListedOnAHostWhoseDrainHasStartedSinceItsWrite) {
+  etcd::TxnRequest request;
+  ASSERT_TRUE(WaitUntil([&] {
+    request.Clear();
+    return ReplicatedFiles(context_).WriteFile("j.spec", "secret", request).ok();
+  }));
+  const std::string host_name = ListReplicaPaths().at(0).parent_path().parent_path().filename();
+  ASSERT_OK(HostCatalog(etcd_.GetClient()).SetDraining(host_name, true, GetTestDeadline()));
+  EXPECT_FALSE(
+      GetValue(etcd_.GetClient().RunTransaction(request, GetTestDeadline())).response.succeeded());
+}
+
+TEST_F(JobHistoryTest, AuditDeletesOnlyCredentialsAndSegmentsWithATombstone) {
+  const std::filesystem::path path = directory_.GetPath() / "host0" / kJobReplicasId;
+  create_directory(path);
+  for (const char* name : {"j.spec", "history-expired.logs", "history-forgotten.logs"}) {
+    ASSERT_OK(WriteTextFile(path / name, "content"));
+    last_write_time(path / name, std::chrono::file_clock::now() - 2 * kReplicaListingTimeout);
+  }
+  ASSERT_OK(WriteTextFile(path / "history-new.logs", "content"));
+  GetValue(RunOperations(etcd_.GetClient(),
+                         {MakePut(absl::StrCat(kTombstonePrefix, "history-expired"), "")},
+                         GetTestDeadline()));
+  ASSERT_OK(AuditReplicatedFiles(context_));
+  EXPECT_EQ(ListReplicaPaths(), std::vector{path / "history-new.logs"});
+  const auto quarantined_paths = context_.data_directory.ListQuarantinedFiles();
+  ASSERT_EQ(quarantined_paths.size(), 1);
+  EXPECT_EQ(quarantined_paths[0].filename(), "history-forgotten.logs");
+}
+
 TEST_F(JobHistoryTest, HistorySurvivesWipingHostsInTurn) {
   AddJobs(12);
   const ReplicatedFiles files(context_);
-  ReplicatedFiles::DownTimes down_times;
+  FileRepair repair(context_);
   for (size_t index = 1; index < hosts_.size(); ++index) {
     const proto::HostReference host = hosts_[index]->registry->GetHost();
     hosts_[index].reset();
@@ -130,7 +227,7 @@ TEST_F(JobHistoryTest, HistorySurvivesWipingHostsInTurn) {
                                 &proto::ReplicatedFile::Replica::incarnation) > 0;
     };
     ASSERT_TRUE(WaitUntil([&] {
-      return files.RepairFiles(down_times, Clock::now(), {}).ok() &&
+      return repair.RunPass(Clock::now(), {}).ok() &&
              std::ranges::none_of(GetValue(files.ListFiles("")), lists_wiped_disk);
     }));
   }

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <filesystem>
+#include <string>
 
 #include "proto/job_hosts.grpc.pb.h"
 #include "results/data_directory.h"
@@ -14,12 +12,11 @@ inline constexpr std::chrono::seconds kReplicaListingTimeout = 40s;
 
 std::string ComputeSha256(const std::string& content);
 
-// This host's replicas of ReplicatedFiles, which only root can read. Thread-safe.
+// Serves this host's replicas of ReplicatedFiles, which only root can read. Thread-safe.
 class ReplicaDirectory final : public proto::ReplicatedFiles::Service {
  public:
-  explicit ReplicaDirectory(const DataDirectory& data_directory)
-      : data_directory_(data_directory),
-        path_(data_directory.GetTemporaryDirectory().parent_path() / "job-replicas") {}
+  ReplicaDirectory(std::string host_name, const DataDirectory& directory)
+      : host_name_(std::move(host_name)), directory_(directory) {}
 
   grpc::Status WriteFile(grpc::ServerContext* call, const proto::ReplicaContent* request,
                          proto::ReplicaContent* reply) override;
@@ -28,18 +25,15 @@ class ReplicaDirectory final : public proto::ReplicatedFiles::Service {
   grpc::Status DeleteFile(grpc::ServerContext* call, const proto::ReplicaContent* request,
                           proto::ReplicaContent* reply) override;
 
-  // Returns the files that nobody has written or verified within kReplicaListingTimeout.
-  std::vector<std::string> ListOldFiles() const;
-  void DeleteFileIfOld(const std::string& name) const;
-
  private:
-  bool IsFileOld(const std::string& name) const;
-  absl::StatusOr<std::filesystem::path> GetFilePath(const std::string& name) const;
+  absl::Status CheckRequest(const proto::ReplicaContent& file) const;
+  // Returns DataLoss if the replica is missing, unreadable or corrupt.
   absl::StatusOr<std::string> ReadContent(const proto::ReplicaContent& file) const;
   absl::Status WriteContent(const proto::ReplicaContent& file) const;
+  absl::Status VerifyContent(const proto::ReplicaContent& file) const;
 
-  const DataDirectory& data_directory_;
-  const std::filesystem::path path_;
+  const std::string host_name_;
+  const DataDirectory& directory_;
 };
 
 }  // namespace flockfork

@@ -1,5 +1,7 @@
 #include "job_service/history/replicated_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cluster/placement/placement.h"
@@ -11,62 +13,88 @@ namespace {
 using Stub = proto::ReplicatedFiles::Stub;
 using Replica = proto::ReplicatedFile::Replica;
 
-constexpr int kFileReplicaCount = 2;
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kDeleteTimeout = 1s;
-constexpr Duration kHostDownTimeout = 5s;
 
-proto::ReplicaContent MakeRequest(const proto::ReplicatedFile& file) {
+// Sends `content` too, unless it is null.
+absl::StatusOr<proto::ReplicaContent> CallReplicaHost(
+    const HostContext& context, const std::string& host_name,
+    StubMethod<Stub, proto::ReplicaContent, proto::ReplicaContent> method,
+    const proto::ReplicatedFile& file, const std::string* content = nullptr,
+    Duration timeout = kCallTimeout) {
   proto::ReplicaContent request;
   request.set_name(file.name());
   request.set_digest(file.digest());
-  return request;
-}
-
-bool IsReplicaLost(const absl::Status& status) {
-  return absl::IsNotFound(status) || absl::IsDataLoss(status);
-}
-
-bool HasReplica(const proto::ReplicatedFile& file, const std::string& host_name) {
-  return std::ranges::count(file.replicas(), host_name, &Replica::host_name) > 0;
+  request.set_host_name(host_name);
+  if (content != nullptr) request.set_content(*content);
+  auto reply = CallHost(context, host_name, method, request, timeout);
+  // A daemon of an earlier release reports a missing replica like that.
+  if (absl::IsNotFound(reply.status())) return absl::DataLossError(reply.status().message());
+  return reply;
 }
 
 }  // namespace
 
-absl::StatusOr<etcd::Operation> ReplicatedFiles::WriteFile(const std::string& name,
-                                                           const std::string& content) const {
+bool HasReplicaOn(const proto::ReplicatedFile& file, const std::string& host_name) {
+  return std::ranges::count(file.replicas(), host_name, &Replica::host_name) > 0;
+}
+
+std::string GetFileOwnerName(const std::string& file_name) {
+  return file_name.substr(0, file_name.find('.'));
+}
+
+absl::Status ReplicatedFiles::WriteFile(const std::string& name, const std::string& content,
+                                        etcd::TxnRequest& request) const {
   proto::ReplicatedFile file;
   file.set_name(name);
   file.set_digest(ComputeSha256(content));
-  FF_RETURN_IF_ERROR(AddReplicas(file, content));
-  return MakeRecordPut(kReplicatedFilePrefix + name, file);
+  FF_RETURN_IF_ERROR(AddReplicas(file, content, /*allows_draining_hosts=*/false, request));
+  *request.add_on_success() = MakeRecordPut(kReplicatedFilePrefix + name, file);
+  return absl::OkStatus();
 }
 
-absl::Status ReplicatedFiles::AddReplicas(proto::ReplicatedFile& file,
-                                          const std::string& content) const {
+absl::Status ReplicatedFiles::AddReplicas(proto::ReplicatedFile& file, const std::string& content,
+                                          bool allows_draining_hosts,
+                                          etcd::TxnRequest& request) const {
   const TimePoint deadline = Clock::now() + kReplicaListingTimeout / 4;
-  FF_ASSIGN_OR_RETURN(auto hosts, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue last_drain,
+                      JobStore(context_.etcd).ReadKey(kLastDrainKey, GetEtcdDeadline()));
+  *request.add_comparisons() = RequireRevision(kLastDrainKey, last_drain.mod_revision());
+  FF_ASSIGN_OR_RETURN(auto hosts,
+                      context_.hosts.GetLiveHosts(GetEtcdDeadline(),
+                                                  std::max<int64_t>(last_drain.mod_revision(), 1)));
   std::ranges::sort(hosts, {}, [&](const proto::HostRecord& record) {
-    return HashStably(file.name() + record.host().name());
+    return std::pair(record.is_draining(), HashStably(file.name() + record.host().name()));
   });
-  proto::ReplicaContent request = MakeRequest(file);
-  request.set_content(content);
   std::string errors;
   for (const proto::HostRecord& record : hosts) {
+    if (file.replicas_size() >= kReplicaCount) break;
     const proto::HostReference& host = record.host();
-    if (record.is_draining() || HasReplica(file, host.name())) continue;
-    const auto reply = CallHost(context_, host.name(), &Stub::WriteFile, request, kCallTimeout);
+    if ((record.is_draining() && !allows_draining_hosts) || HasReplicaOn(file, host.name())) {
+      continue;
+    }
+    const auto reply = CallReplicaHost(context_, host.name(), &Stub::WriteFile, file, &content);
     if (!reply.ok()) errors = absl::StrCat(": ", reply.status().message());
     if (Clock::now() >= deadline) break;
     if (!reply.ok()) continue;
     Replica& replica = *file.add_replicas();
     replica.set_host_name(host.name());
     replica.set_incarnation(host.incarnation());
-    if (file.replicas_size() >= kFileReplicaCount) return absl::OkStatus();
   }
+  if (file.replicas_size() >= kReplicaCount) return absl::OkStatus();
   return absl::UnavailableError(
       absl::StrFormat("cannot store %s on %d hosts that are up and not draining%s", file.name(),
-                      kFileReplicaCount, errors));
+                      kReplicaCount, errors));
+}
+
+absl::Status ReplicatedFiles::UpdateListing(const etcd::KeyValue& entry,
+                                            const proto::ReplicatedFile& file,
+                                            etcd::TxnRequest request) const {
+  *request.add_comparisons() = RequireRevision(entry.key(), entry.mod_revision());
+  *request.add_on_success() = MakeRecordPut(entry.key(), file);
+  FF_ASSIGN_OR_RETURN(const auto result, context_.etcd.RunTransaction(request, GetEtcdDeadline()));
+  if (result.response.succeeded()) return absl::OkStatus();
+  return absl::AbortedError("the hosts of " + file.name() + " have changed meanwhile");
 }
 
 absl::StatusOr<proto::ReplicatedFile> ReplicatedFiles::FindFile(const std::string& name) const {
@@ -89,89 +117,45 @@ absl::StatusOr<std::map<std::string, proto::ReplicatedFile>> ReplicatedFiles::Li
 
 absl::StatusOr<std::string> ReplicatedFiles::ReadFile(const proto::ReplicatedFile& file) const {
   std::string message = "cannot read " + file.name();
-  bool is_lost = true;
+  std::vector<std::string> damaged_names;
   for (const Replica& replica : file.replicas()) {
-    auto reply =
-        CallHost(context_, replica.host_name(), &Stub::ReadFile, MakeRequest(file), kCallTimeout);
-    if (reply.ok()) return std::move(*reply->mutable_content());
-    is_lost &= IsReplicaLost(reply.status());
-    absl::StrAppend(&message, "; ", reply.status().message());
+    auto reply = CallReplicaHost(context_, replica.host_name(), &Stub::ReadFile, file);
+    if (!reply.ok()) {
+      if (absl::IsDataLoss(reply.status())) damaged_names.push_back(replica.host_name());
+      absl::StrAppend(&message, "; ", reply.status().message());
+      continue;
+    }
+    for (const std::string& name : damaged_names) {
+      if (CallReplicaHost(context_, name, &Stub::WriteFile, file, &reply->content()).ok()) {
+        spdlog::info("the replica of {} on {} is restored", file.name(), name);
+      }
+    }
+    return std::move(*reply->mutable_content());
   }
-  return is_lost ? absl::DataLossError(message) : absl::UnavailableError(message);
+  return std::ssize(damaged_names) == file.replicas_size() ? absl::DataLossError(message)
+                                                           : absl::UnavailableError(message);
 }
 
 void ReplicatedFiles::DeleteReplicas(const proto::ReplicatedFile& file) const {
   for (const Replica& replica : file.replicas()) {
-    CallHost(context_, replica.host_name(), &Stub::DeleteFile, MakeRequest(file), kDeleteTimeout)
+    CallReplicaHost(context_, replica.host_name(), &Stub::DeleteFile, file, /*content=*/nullptr,
+                    kDeleteTimeout)
         .IgnoreError();
   }
 }
 
-absl::Status ReplicatedFiles::RepairFiles(DownTimes& down_times, TimePoint now,
-                                          const std::stop_token& stop_token) const {
-  FF_ASSIGN_OR_RETURN(const auto entries,
-                      ReadAllEntries(context_.etcd, kReplicatedFilePrefix, GetEtcdDeadline()));
-  if (entries.empty()) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const auto hosts, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
-  for (const proto::HostRecord& record : hosts) down_times.erase(record.host().name());
-  absl::Status status;
-  for (const etcd::KeyValue& entry : entries) {
-    if (!stop_token.stop_requested()) status.Update(RepairFile(entry, hosts, down_times, now));
-  }
-  return status;
+absl::Status ReplicatedFiles::VerifyReplica(const proto::ReplicatedFile& file,
+                                            const std::string& host_name) const {
+  return CallReplicaHost(context_, host_name, &Stub::WriteFile, file).status();
 }
 
-absl::Status ReplicatedFiles::RepairFile(const etcd::KeyValue& entry,
-                                         const std::vector<proto::HostRecord>& hosts,
-                                         DownTimes& down_times, TimePoint now) const {
-  FF_ASSIGN_OR_RETURN(const auto previous, DecodeRecord<proto::ReplicatedFile>(entry));
-  proto::ReplicatedFile file = previous;
-  file.clear_replicas();
-  for (Replica replica : previous.replicas()) {
-    const std::string& name = replica.host_name();
-    const auto host = std::ranges::lower_bound(
-        hosts, name, {}, [](const proto::HostRecord& record) { return record.host().name(); });
-    if (host == hosts.end() || host->host().name() != name) {
-      if (now - down_times.try_emplace(name, now).first->second >= kHostDownTimeout) continue;
-    } else if (host->is_draining()) {
-      continue;
-    } else if (host->host().incarnation() != replica.incarnation()) {
-      const auto reply =
-          CallHost(context_, name, &Stub::WriteFile, MakeRequest(file), kCallTimeout);
-      if (IsReplicaLost(reply.status())) continue;
-      if (reply.ok()) replica.set_incarnation(host->host().incarnation());
-    }
-    *file.add_replicas() = replica;
-  }
-  if (file.replicas_size() < kFileReplicaCount) {
-    FF_ASSIGN_OR_RETURN(const std::string content, ReadFile(previous));
-    FF_RETURN_IF_ERROR(AddReplicas(file, content));
-  }
-  if (file.SerializeAsString() == previous.SerializeAsString()) return absl::OkStatus();
-  return RunOperationIf(context_.etcd, RequireRevision(entry.key(), entry.mod_revision()),
-                        MakeRecordPut(entry.key(), file), GetEtcdDeadline())
-      .status();
-}
-
-absl::Status ReplicatedFiles::DeleteUnlistedReplicas(const ReplicaDirectory& directory) const {
-  const std::vector<std::string> names = directory.ListOldFiles();
-  std::vector<etcd::Operation> reads;
-  reads.reserve(names.size());
-  for (const std::string& name : names) {
-    reads.push_back(MakeRead(MakeKeyRead(kReplicatedFilePrefix + name)));
-  }
-  FF_ASSIGN_OR_RETURN(const auto responses,
-                      RunOperations(context_.etcd, std::move(reads), GetEtcdDeadline()));
-  for (size_t index = 0; index < names.size(); ++index) {
-    const auto may_list_this_host = [this](const etcd::KeyValue& entry) {
-      const auto file = DecodeRecord<proto::ReplicatedFile>(entry);
-      return !file.ok() || HasReplica(*file, context_.GetHostName());
-    };
-    if (std::ranges::none_of(responses[index].range().entries(), may_list_this_host)) {
-      directory.DeleteFileIfOld(names[index]);
-    }
-  }
-  return absl::OkStatus();
+ListedFile ReplicatedFiles::DescribeFile(const proto::ReplicatedFile& file) const {
+  ListedFile listed{.description = file.name(),
+                    .verify_replica = [files = *this, file](const std::string& host_name, bool) {
+                      return files.VerifyReplica(file, host_name);
+                    }};
+  for (const Replica& replica : file.replicas()) listed.host_names.push_back(replica.host_name());
+  return listed;
 }
 
 }  // namespace flockfork

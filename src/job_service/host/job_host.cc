@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread_start.h"
+#include "job_service/history/file_audit.h"
 #include "job_service/records/job_fork.h"
 #include "rpc/status.h"
 
@@ -122,15 +123,15 @@ absl::Status JobHost::RunPoolDuties(const std::stop_token& stop_token) {
   FF_ASSIGN_OR_RETURN(const bool has_jobs,
                       JobStore(context_.etcd).HasUnfinishedJobs(GetEtcdDeadline()));
   if (has_jobs) scheduler_.WakeScheduler();
-  absl::Status status =
-      ReplicatedFiles(context_).RepairFiles(down_times_, Clock::now(), stop_token);
-  status.Update(JobHistory(context_).CompactRecords(GetUnixMicroseconds(), stop_token));
+  absl::Status status = file_repair_.RunPass(Clock::now(), stop_token);
+  HistoryLimits limits;
+  limits.max_age = std::max(limits.max_age, options_.max_fork_age);
+  status.Update(JobHistory(context_, limits).CompactRecords(GetUnixMicroseconds(), stop_token));
   return status;
 }
 
 void JobHost::RunHostDuties() {
-  if (Clock::now() >= audit_time_ &&
-      ReplicatedFiles(context_).DeleteUnlistedReplicas(replicas_).ok()) {
+  if (Clock::now() >= audit_time_ && AuditReplicatedFiles(context_).ok()) {
     audit_time_ = Clock::now() + kAuditInterval;
   }
 }

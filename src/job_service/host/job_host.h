@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "job_service/history/file_repair.h"
 #include "job_service/history/job_history.h"
 #include "job_service/host/controller_session.h"
 #include "job_service/scheduling/scheduler_driver.h"
@@ -13,6 +14,8 @@ struct JobHostOptions {
   std::string guest_socket_path;
   // A controller would outlive the allocation, so such a host runs none.
   bool requires_slurm_allocation = false;
+  // If this exceeds HistoryLimits::max_age, final jobs are kept as long as their forks.
+  Duration max_fork_age{};
 };
 
 // A daemon's part in the pool's jobs. Its threads are detached, so it must never be destroyed once
@@ -54,10 +57,10 @@ class JobHost final : public proto::JobHosts::Service {
 
   const HostContext context_;
   const JobHostOptions options_;
-  ReplicaDirectory replicas_{context_.data_directory};
+  ReplicaDirectory replicas_{context_.GetHostName(), context_.data_directory};
   SchedulerDriver scheduler_{context_};
-  ReplicatedFiles::DownTimes down_times_;  // Of RunPoolDuties.
-  TimePoint audit_time_;                   // Of RunHostDuties.
+  FileRepair file_repair_{context_};  // Of RunPoolDuties.
+  TimePoint audit_time_;              // Of RunHostDuties.
 
   absl::Mutex mutex_;
   std::map<SessionKey, ControllerSession> sessions_ ABSL_GUARDED_BY(mutex_);

@@ -9,17 +9,6 @@ void SetFailureReason(proto::JobRecord& record, const std::string& reason) {
   record.mutable_summary()->set_failure_reason(reason.substr(0, kMaxLogTailBytes));
 }
 
-void FinalizeJob(StoredJob& job, JobSummary::State state, int64_t now_unix_us) {
-  proto::JobRecord record;
-  JobSummary& summary = *record.mutable_summary() = job.record.summary();
-  summary.set_state(state);
-  summary.set_finished_unix_us(now_unix_us);
-  if (state == JobSummary::SUCCEEDED) summary.clear_failure_reason();
-  record.set_log_tail(job.record.log_tail());
-  job.record = std::move(record);
-  job.has_controller = false;
-}
-
 void FenceController(StoredJob& job) {
   job.record.set_epoch(job.record.epoch() + 1);
   job.has_controller = false;
@@ -63,6 +52,17 @@ JobSummary::State SelectFinalState(const proto::JobRecord& record, JobSummary::S
 }
 
 }  // namespace
+
+void FinalizeJob(StoredJob& job, JobSummary::State state, int64_t now_unix_us) {
+  proto::JobRecord record;
+  JobSummary& summary = *record.mutable_summary() = job.record.summary();
+  summary.set_state(state);
+  summary.set_finished_unix_us(now_unix_us);
+  if (state == JobSummary::SUCCEEDED) summary.clear_failure_reason();
+  record.set_log_tail(job.record.log_tail());
+  job.record = std::move(record);
+  job.has_controller = false;
+}
 
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name) {
   if (job.IsFinal() || job.has_controller || !(job.IsDetached() || job.record.has_ending_state())) {

@@ -22,6 +22,9 @@ struct StoredJob {
   bool has_controller = false;  // Ends with the lease of the controller's host.
 };
 
+// Gives the job the final `state` at once, without a cleanup.
+void FinalizeJob(StoredJob& job, proto::JobSummary::State state, int64_t now_unix_us);
+
 // Gives the next epoch to a controller on `host_name`. Returns Aborted if the job needs none.
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name);
 

@@ -1,0 +1,212 @@
+"""Applies each procedure of an operator, and each fault of a disk, to each kind of stored file."""
+
+import base64
+import re
+import shutil
+
+import pytest
+from local_pool import wait_until
+from stored_data import (
+    FILE_PATTERNS,
+    HOLDERS,
+    QUEUE_HOST,
+    SPARES,
+    back_up_etcd,
+    backdate_replicas,
+    create_stored_data,
+    fill_history_segment,
+    list_keys,
+    put_values,
+    read_entries,
+    restore_etcd,
+)
+
+HOSTS = HOLDERS + SPARES
+
+
+@pytest.fixture
+def data(run_pool):
+    with create_stored_data(run_pool) as stored_data:
+        yield stored_data
+
+
+def drain_holders(pool):
+    for drain in [pool.start_command("drain", host) for host in HOLDERS]:
+        assert drain.wait(timeout=120) == 0, drain.stderr.read()
+
+
+def forget_host(pool, host):
+    wait_until(lambda: pool.run_command("forget", host, check=False).returncode == 0)
+
+
+def test_drain_and_new_disks(data):
+    drain_holders(data.pool)
+    data.pool.inject_fault(",".join(HOLDERS), "kill")
+    assert data.has_intact_copies(SPARES)
+    data.pool.inject_fault(",".join(HOLDERS), "wipe")
+    data.assert_data_is_whole()
+
+
+def test_forget_of_lost_hosts_whose_names_are_reused(data):
+    for host in HOLDERS:
+        data.pool.inject_fault(host, "kill")
+        forget_host(data.pool, host)
+    assert data.has_intact_copies(SPARES)
+    data.pool.inject_fault(",".join(HOLDERS), "wipe")
+    data.assert_data_is_whole()
+
+
+@pytest.mark.parametrize("new_names", ["a b c d", "host2 host3 host0 host1"])
+def test_renamed_hosts(data, new_names):
+    pool = data.pool
+    pool.inject_fault(",".join(HOSTS), "kill")
+    backdate_replicas(pool)
+    wait_until(lambda: [row["state"] for row in pool.read_json("hosts")].count("down") == 4)
+    for host, new_name in zip(HOSTS, new_names.split()):
+        path = pool.directory / host / "flockforkd.toml"
+        line = f"host_name = '{new_name}'"
+        path.write_text(re.sub("(?m)^host_name = .*", line, path.read_text()))
+    pool.inject_fault(",".join(HOSTS), "restart")
+    data.assert_data_is_whole()
+
+
+@pytest.mark.parametrize("restarts_daemon", [False, True])
+@pytest.mark.parametrize("disk", ["empty", "old", "corrupt"])
+def test_damaged_disk_and_then_loss_of_the_other_one(data, disk, restarts_daemon):
+    pool = data.pool
+    directory = pool.get_data_directory("host0")
+    if restarts_daemon:
+        pool.inject_fault("host0", "kill")
+    if disk == "corrupt":
+        for name, content in data.contents.items():
+            (directory / name).write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    else:
+        directory.rename(pool.directory / "replaced-disk")
+        shutil.copytree(data.old_disk, directory) if disk == "old" else directory.mkdir()
+    if restarts_daemon:
+        pool.inject_fault("host0", "restart")
+    # Only a read finds a corrupt result within a day.
+    wait_until(lambda: data.read_result() and data.has_intact_copies(HOSTS))
+    pool.inject_fault("host1", "wipe")
+    data.assert_data_is_whole()
+
+
+def test_restore_after_all_files_have_moved_and_changed(data):
+    pool = data.pool
+    back_up_etcd(pool, data.directory / "backup.db")
+    pool.run_command("remove", max(data.job_ids))
+    data.store_file("second", "--clone-hosts=host3")
+    drain_holders(pool)
+    backdate_replicas(pool)
+    pool.inject_fault(",".join(HOSTS), "restart")  # Each daemon audits its disk at its start.
+    wait_until(lambda: not any(data.list_copies(name, HOLDERS) for name in FILE_PATTERNS.values()))
+    restore_etcd(pool, data.directory / "backup.db")
+    data.assert_data_is_whole(is_restored=True)
+
+
+def test_restore_from_a_newer_backup_returns_quarantined_files(create_pool, tmp_path):
+    pool = create_pool(3)
+    back_up_etcd(pool, tmp_path / "old.db")
+    fill_history_segment(pool)
+    jobs = pool.read_json("jobs")
+    back_up_etcd(pool, tmp_path / "new.db")
+    backdate_replicas(pool)
+
+    def list_quarantined_files():
+        return list(pool.directory.glob("host*/data/quarantine/job-replicas/*"))
+
+    restore_etcd(pool, tmp_path / "old.db")
+    wait_until(lambda: len(list_quarantined_files()) == 4)
+    host = list_quarantined_files()[0].parents[3].name
+    drain = pool.run_command("drain", host, check=False)
+    assert drain.returncode == 1 and "quarantine/job-replicas" in drain.stderr
+    pool.inject_fault(host, "kill")
+    wait_until(lambda: "down" in [row["state"] for row in pool.read_json("hosts")])
+    assert "not checked for quarantined files" in pool.run_command("drain", host).stderr
+
+    restore_etcd(pool, tmp_path / "new.db")
+    wait_until(lambda: not list_quarantined_files())
+    assert pool.read_json("jobs") == jobs
+
+
+def test_history_keeps_its_hosts_until_root_gives_it_up(create_pool):
+    pool = create_pool(3)
+    pool.run_command("drain", "host2")
+    fill_history_segment(pool)
+    (key,) = list_keys(pool, "/flockfork/job-service/history/segments/")
+    segment = key.rpartition("/")[2]
+    assert "is readable" in pool.run_command("remove", segment, check=False).stderr
+    # No other host can take the replicas.
+    drain = pool.start_command("drain", "host0")
+    assert "2 replicas" in drain.stderr.readline()
+    assert "two hosts that are up and not draining" in drain.stderr.readline()
+
+    pool.inject_fault(",".join(HOLDERS), "kill")
+    wait_until(lambda: [row["state"] for row in pool.read_json("hosts")].count("down") == 2)
+    for command in (["forget", "host0"], ["jobs"]):
+        result = pool.run_command(*command, check=False)
+        assert result.returncode == 1 and f"`flockfork remove {segment}`" in result.stderr
+    pool.run_command("remove", segment)
+    for host in HOLDERS:
+        pool.run_command("forget", host)
+    assert pool.read_json("jobs") == []
+
+
+@pytest.mark.parametrize("end", ["kill", "wait"])
+def test_restore_runs_no_job_again(data, end):
+    pool = data.pool
+    report_path = data.directory / "report.json"
+    job_id = data.submit_job("sample", f"--clone-hosts={QUEUE_HOST}", f"--report={report_path}")
+    back_up_etcd(pool, data.directory / "backup.db")
+    if end == "wait":
+        pool.run_command("drain", QUEUE_HOST, "--cancel")
+    pool.run_command(end, job_id)
+    paths = [report_path, data.directory / "sample.txt"]
+    for path in paths:
+        path.write_text("of a later job")
+
+    restore_etcd(pool, data.directory / "backup.db")
+    pool.run_command("drain", QUEUE_HOST, "--cancel")
+    assert pool.run_command("wait", job_id, check=False).returncode == 3
+    assert "etcd was restored" in pool.read_json("inspect", job_id)["failure_reason"]
+    assert [path.read_text() for path in paths] == ["of a later job"] * 2
+    new_job_id = data.submit_job("sample")
+    assert new_job_id != job_id
+    pool.inject_fault("all", "restart")  # It must not count as a further restore.
+    pool.run_command("wait", new_job_id)
+
+
+def test_either_host_of_an_image_has_its_added_files(data):
+    pool = data.pool
+    pool.run_command("drain", "host0")
+    (image_path,) = data.list_copies(FILE_PATTERNS["image"], SPARES)
+    image_hosts = ["host1", image_path.parents[3].name]
+    (submitter,) = set(SPARES) - set(image_hosts)
+    # The submitting host launches the image, because the clone hosts have its replicas.
+    data.store_file("second", f"--host={submitter}", f"--clone-hosts={','.join(image_hosts)}")
+    versions = data.list_copies(FILE_PATTERNS["added files"], HOSTS)
+    newest_name = max(versions, key=lambda path: path.stat().st_size).name
+    assert len(data.list_copies(f"images/*/{newest_name}", image_hosts)) == 2
+    pool.inject_fault(f"host0,host1,{submitter}", "kill")
+    pool.inject_fault(image_hosts[1], "reboot")
+    pool.run_command("drain", QUEUE_HOST, "--cancel")
+    options = [f"--host={image_hosts[1]}", f"--clone-hosts={QUEUE_HOST}"]
+    assert data.read_in_task("second", *options) == "second\n"
+
+
+def test_image_moves_while_its_record_changes(data):
+    pool = data.pool
+    for host in SPARES:
+        pool.set_link(host, link_mbit=4)
+    drain = pool.start_command("drain", "host1")
+    (key,) = list_keys(pool, "/flockfork/stored-images/records/")
+
+    # As tasks do that read further files, but during each copy.
+    def rewrite_record():
+        (entry,) = read_entries(pool, key)
+        condition = f'mod("{key}") = "{entry["mod_revision"]}"'
+        put_values(pool, {key: base64.b64decode(entry["value"])}, condition)
+        return drain.poll() is not None
+
+    wait_until(rewrite_record, timeout_seconds=120)
+    assert drain.returncode == 0
