@@ -266,3 +266,29 @@ def test_lanes_need_distinct_ids_for_different_read_groups(shared_pool, tmp_path
     job.input_names = ["1,1"]
     job.run_map(shared_pool)
     assert read_sam(job)[0] == ["@RG\tID:a\tSM:1"]
+
+
+def test_records_keep_read_groups_that_the_programs_header_repeats(
+    shared_pool, tmp_path, index_directory
+):
+    command = get_aligner_command("bwa", index_directory, is_paired=True)
+    job = create_tagged_job(tmp_path, [*command[:2], "-H", "groups.txt", *command[2:]], 2)
+    lines = ["@RG\tID:a\tSM:s", "@RG\tID:b\tSM:corrected"]
+    (tmp_path / "groups.txt").write_text(lines[0] + "\n")
+    assert "not that of the tag RG:Z:b" in job.run_map(shared_pool, check=False).stderr
+    (tmp_path / "groups.txt").write_text("\n".join(lines) + "\n")
+    job.run_map(shared_pool)
+    read_groups, records = read_sam(job)
+    assert read_groups == lines and len(records) >= len(INTERLEAVED[0])
+    assert all(list_tags(fields[0], 1)[0] in fields for fields in records)
+
+
+def test_tags_that_only_share_a_name_with_an_aligners_are_kept(
+    shared_pool, tmp_path, index_directory
+):
+    job = MapJob(tmp_path, get_aligner_command("minimap2", index_directory, False), MATES[:1])
+    kept_tags = ["dt:Z:NNAN", "XA:Z:XM-XC", "XN:i:1", "ZS:i:5"]
+    stale_tags = ["dt:Z:SQ", "XA:Z:chr1,+5,4M,0;", "XN:i:1", "XO:i:0", "ZS:i:5", "YT:Z:UU"]
+    write_tagged_bam(job, "reads1", [("a", 4, "ACGT", kept_tags), ("b", 4, "ACGT", stale_tags)])
+    job.run_map(shared_pool)
+    assert [fields[11:] for fields in read_sam(job)[1]] == [["rl:i:0", *kept_tags], ["rl:i:0"]]

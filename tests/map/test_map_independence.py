@@ -95,6 +95,7 @@ def test_job_of_a_resident_parent_needs_the_assumption(shared_pool, tmp_path):
         f"{FASTP} -a AGATCGGAAGAGC --in1 {{1}}",
         f"{FASTP} -i {{1}} -I {{2}}",
         "blastn -subject REF/genome.fa -evalue 1e-5 -query {1} -outfmt 6",
+        "blastn -subject REF/genome.fa -task megablast -word_size 16 -query {1} -outfmt 6",
         "seqtk seq -A -l 60 {1}",
         "seqtk trimfq -b5 {1}",
         "seqtk comp {1}",
@@ -111,6 +112,24 @@ def test_program_with_a_profile_needs_no_option(
         records = [">{}\n{}\n".format(*record[1:].split()) for record in MATES[0]]
         job = MapJob(tmp_path, job.command, (records,))
     assert_output_of_plain_run(run_map(shared_pool, job), job)
+
+
+@pytest.mark.parametrize(
+    "option, cause",
+    [
+        ("-task blastn", "depends on where the input is cut"),
+        ("-word_size 11", "depends on where the input is cut"),
+        ("-window_size 40", "depends on where the input is cut"),
+        ("-word_size 14", "no profile vouches"),
+    ],
+)
+def test_blastn_is_not_vouched_for_with_short_or_paired_seeds(
+    shared_pool, tmp_path, index_directory, monkeypatch, option, cause
+):
+    monkeypatch.setenv("BLAST_USAGE_REPORT", "false")
+    command = f"blastn -subject {index_directory}/genome.fa -query {{}} -outfmt 6 {option}"
+    job = MapJob(tmp_path, command.split(), ([">query\nACGT\n"],))
+    assert_refusal(run_map(shared_pool, job), job, cause)
 
 
 @pytest.mark.parametrize("header", ["", " \t", "\r", "?5"])

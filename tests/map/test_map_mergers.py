@@ -328,6 +328,21 @@ def test_fasta_records_without_bases_are_kept(shared_pool, create_job, command):
     assert job.read_output_lines() == job.run_standalone()
 
 
+@pytest.mark.parametrize("record", [">read{0}\n{1}\n", "@read{0}\n{1}\n+\n{2}\n"], ids=["f", "q"])
+def test_hisat2_copies_reads_around_those_without_bases(shared_pool, create_job, tmp_path, record):
+    def format_record(index, lines):
+        bases = lines[1] * (index % 3 > 0)
+        return record.format(index, bases, "I" * len(bases))
+
+    command = HISAT2_FOR_FASTA if record[0] == ">" else HISAT2_FOR_FASTA.replace(" -f", " -q")
+    job = convert_records(create_job(f"{command} --un unaligned --al aligned"), format_record)
+    job.run_map(shared_pool)
+    assert len(job.read_task_record_counts()) > 3
+    assert job.read_output_lines() == job.run_standalone()
+    for name in ("unaligned", "aligned"):
+        assert (tmp_path / name).read_text() == (tmp_path / "standalone" / name).read_text()
+
+
 def test_reads_that_the_aligner_would_number_are_refused(shared_pool, create_job):
     job = convert_records(
         create_job(HISAT2_FOR_FASTA), lambda index, lines: f">{index % 900 or ''}\n{lines[1]}\n"

@@ -25,6 +25,13 @@ absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
                       absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
 }
 
+std::string GetReadGroupId(std::string_view line) {
+  constexpr std::string_view kIdPrefix = "\tID:";
+  if (line.find(kIdPrefix) == std::string_view::npos) return "";
+  line.remove_prefix(line.find(kIdPrefix) + kIdPrefix.size());
+  return std::string(TakeField(line, '\t'));
+}
+
 }  // namespace
 
 absl::Status WriteToBgzf(BGZF* output, std::string_view text) {
@@ -85,8 +92,7 @@ absl::Status SamEncoder::EncodeLine() {
   }
   const size_t tags_offset = line_.size() - fields.tags.size();
   if (!is_in_parent_text_) {
-    FF_ASSIGN_OR_RETURN(const std::string tags,
-                        tag_restorer_.SelectTags(fields, KeepsInputReadGroups()));
+    FF_ASSIGN_OR_RETURN(const std::string tags, tag_restorer_.SelectTags(fields, read_groups_));
     line_ += tags;
   }
   if (!request_.read_group_id().empty()) SetReadGroupTag(tags_offset);
@@ -102,28 +108,30 @@ void SamEncoder::AddHeaderLine(size_t parent_bytes) {
     summary_.mutable_header()->append(task_part).append("\n");
   }
   if (is_replaced) return;
-  has_program_read_groups_ |= line_.starts_with("@RG");
+  if (line_.starts_with("@RG")) read_groups_.program_ids.insert(GetReadGroupId(line_));
   absl::StrAppend(&header_text_, line_, "\n");
 }
 
-bool SamEncoder::KeepsInputReadGroups() const {
-  return request_.read_group_lines().empty() && !has_program_read_groups_;
-}
-
 absl::Status SamEncoder::AddReadGroupLines() {
+  const std::set<std::string>& program_ids = read_groups_.program_ids;
+  // As with `bwa mem -H`, the program's lines can be those of the input.
+  const bool repeats_input_ids = std::ranges::any_of(
+      request_.input_read_group_lines(),
+      [&](const std::string& line) { return program_ids.contains(GetReadGroupId(line)); });
+  read_groups_.keeps_tags =
+      request_.read_group_lines().empty() && (program_ids.empty() || repeats_input_ids);
   // SAM without a header stays so.
   const bool uses_input_lines =
-      KeepsInputReadGroups() &&
+      read_groups_.keeps_tags && program_ids.empty() &&
       (!header_text_.empty() || request_.format() == EncodingRequest::BAM);
   std::string text;
-  std::set<std::string_view> ids;
+  std::set<std::string> ids;
   for (const std::string& line :
        uses_input_lines ? request_.input_read_group_lines() : request_.read_group_lines()) {
-    std::string_view fields = std::string_view(line).substr(line.find("\tID:") + 1);
-    if (const std::string_view id = TakeField(fields, '\t'); !ids.insert(id).second) {
+    if (const std::string id = GetReadGroupId(line); !ids.insert(id).second) {
       return absl::InvalidArgumentError(absl::StrFormat(
-          "the BAM input has different read groups with %s; replace them with --read-group",
-          std::string(id)));
+          "the BAM input has different read groups with ID:%s; replace them with --read-group",
+          id));
     }
     absl::StrAppend(&text, line, "\n");
   }

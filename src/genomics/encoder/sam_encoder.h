@@ -36,7 +36,6 @@ class SamEncoder {
   absl::Status EncodeLine();
   bool IsHeaderLine() const;
   void AddHeaderLine(size_t parent_bytes);
-  bool KeepsInputReadGroups() const;
   absl::Status AddReadGroupLines();
   absl::Status FinishHeader();
   void SetReadGroupTag(size_t tags_offset);
@@ -59,7 +58,7 @@ class SamEncoder {
   size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
   bool is_in_parent_text_ = true;
   bool is_in_header_ = true;
-  bool has_program_read_groups_ = false;
+  ReadGroupRule read_groups_;
   std::unique_ptr<sam_hdr_t, decltype(&sam_hdr_destroy)> header_{nullptr, sam_hdr_destroy};
   std::unique_ptr<bam1_t, decltype(&bam_destroy1)> record_{bam_init1(), bam_destroy1};
 };

@@ -8,21 +8,40 @@
 #include <set>
 #include <unordered_set>
 
+#include "base/glob.h"
 #include "genomics/alignments/tagged_reads.h"
 
 namespace flockfork {
 namespace {
 
-// An entry has a type if sequencers or barcode tools use the same name with another.
-bool DescribesAlignment(std::string_view tag) {
+// Returns the tag that starts with `prefix`, or nothing. Tabs separate `tags`.
+std::string_view FindTag(std::string_view tags, std::string_view prefix) {
+  while (!tags.empty()) {
+    if (const std::string_view tag = TakeField(tags, '\t'); tag.starts_with(prefix)) return tag;
+  }
+  return {};
+}
+
+// `read_tags` are all tags of the read. An entry has a type if sequencers or barcode tools use the
+// same name with another.
+bool DescribesAlignment(std::string_view tag, std::string_view read_tags) {
+  // These have one type in both uses, so their values or the read's other tags decide.
+  // PacBio's deleted bases, or the kind of a duplicate.
+  if (tag.starts_with("dt:Z")) return tag == "dt:Z:LB" || tag == "dt:Z:SQ";
+  // Iso-Seq's list of tag names, or bwa's list of hits.
+  if (tag.starts_with("XA:Z")) return !MatchesGlob("XA:Z:[A-Z]?*(-[A-Z]?)", std::string(tag));
+  // Picard's noise flag, or a count of bwa, bowtie2 and hisat2.
+  if (tag.starts_with("XN:i")) return !FindTag(read_tags, "XO:i").empty();
+  // The bases that Drop-seq has trimmed, or a score of hisat2.
+  if (tag.starts_with("ZS:i")) return !FindTag(read_tags, "YT:Z").empty();
   static const auto* const names = new std::unordered_set<std::string_view>{
       // The SAM specification, samtools and Picard.
       "AM", "AS", "BQ", "CC", "CG", "CM", "CP", "H0", "H1", "H2", "HI", "IH", "MC", "MD", "MQ",
       "NH", "NM", "OA", "OC", "OP", "PG", "PQ", "SA", "SM:i", "TS:A", "UQ", "ZQ", "ct:Z", "ms:i",
-      "DI:i", "DS:i", "DT:Z", "do:Z", "dt:Z",
+      "DI:i", "DS:i", "DT:Z", "do:Z",
       // bwa, bowtie2, hisat2 and STAR.
-      "X0:i", "X1:i", "XA", "XC:i", "XG:i", "XM:i", "XN:i", "XO:i", "XS", "XT:A", "pa:f", "YF:Z",
-      "YS:i", "YT:Z", "ZS:i", "Zs:Z", "jI:B", "jM:B", "nM:i", "uT:A",
+      "X0:i", "X1:i", "XA:i", "XC:i", "XG:i", "XM:i", "XO:i", "XS", "XT:A", "pa:f", "YF:Z", "YS:i",
+      "YT:Z", "Zs:Z", "jI:B", "jM:B", "nM:i", "uT:A",
       // minimap2 and pbmm2.
       "cg:Z", "cm:i", "cs:Z", "de:f", "dv:f", "nn:i", "rl:i", "s1:i", "s2:i", "tp:A", "ts:A",
       "zd:i", "mc:f", "mg:f", "rm:i"};
@@ -73,7 +92,7 @@ TagRestorer::TagRestorer(std::string_view tagged_reads) {
 }
 
 absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
-                                                    bool keeps_read_group) {
+                                                    const ReadGroupRule& read_groups) {
   std::string selected_tags;
   if (reads_by_name_.empty()) return selected_tags;
   FF_ASSIGN_OR_RETURN(const Read* const read, FindRead(record));
@@ -81,10 +100,18 @@ absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
   for (std::string_view tags = read->tags; !tags.empty();) {
     const std::string_view tag = TakeField(tags, '\t');
     const std::string name(tag.substr(0, 2));
-    if (DescribesAlignment(tag) || record.tags.find("\t" + name + ":") != std::string_view::npos ||
-        (name == "RG" && !keeps_read_group) ||
+    if (DescribesAlignment(tag, read->tags) ||
+        record.tags.find("\t" + name + ":") != std::string_view::npos ||
+        (name == "RG" && !read_groups.keeps_tags) ||
         (DescribesBaseModifications(name) && !has_all_bases)) {
       continue;
+    }
+    if (tag.starts_with("RG:Z:") && !read_groups.program_ids.empty() &&
+        !read_groups.program_ids.contains(std::string(tag.substr(5)))) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the program's header has read groups of the BAM input, but not that of the tag %s; give "
+          "the program all of its @RG lines, or none",
+          std::string(tag)));
     }
     selected_tags.append("\t").append(tag);
   }
@@ -97,7 +124,7 @@ absl::Status TagRestorer::CheckHasNoTags() const {
     for (const Read& read : reads) {
       for (std::string_view tags = read.tags; !tags.empty();) {
         const std::string_view tag = TakeField(tags, '\t');
-        if (!DescribesAlignment(tag)) tag_names.emplace(tag.substr(0, 2));
+        if (!DescribesAlignment(tag, read.tags)) tag_names.emplace(tag.substr(0, 2));
       }
     }
   }

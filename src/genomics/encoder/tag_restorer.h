@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -9,6 +10,11 @@
 
 namespace flockfork {
 
+struct ReadGroupRule {
+  bool keeps_tags = false;            // The RG tags of the input stay.
+  std::set<std::string> program_ids;  // Of the @RG lines that the program has written.
+};
+
 // Gives the SAM records of one task the tags that their reads had in a BAM input.
 class TagRestorer {
  public:
@@ -17,7 +23,7 @@ class TagRestorer {
 
   // Returns the tags to append to `record`, each after a tab. Call it for the records in their
   // order. Fails if the record's read cannot be identified.
-  absl::StatusOr<std::string> SelectTags(const SamFields& record, bool keeps_read_group);
+  absl::StatusOr<std::string> SelectTags(const SamFields& record, const ReadGroupRule& read_groups);
 
   // For a task whose output is not SAM. Fails if a read has a tag that SAM output would keep.
   absl::Status CheckHasNoTags() const;

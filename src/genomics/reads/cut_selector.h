@@ -42,8 +42,9 @@ class CutSelector {
         batch_base_count_(batch_base_count) {}
 
   // Call it for the record of each input, and then FinishRecords.
-  void AddRead(const RecordSize& size, bool is_fasta) {
-    has_empty_fasta_record_ |= is_fasta && size.base_count == 0;
+  // With `needs_successor`, no task ends with this record if it has no bases.
+  void AddRead(const RecordSize& size, bool needs_successor) {
+    has_empty_record_ |= needs_successor && size.base_count == 0;
     // Counting headers bounds a task of reads without bases.
     weight_ += std::max(size.base_count, size.header_bytes);
     base_count_ += size.base_count;
@@ -52,7 +53,7 @@ class CutSelector {
 
   // bseq_read in bwa.c ends a batch once it has enough bases and an even number of reads.
   void FinishRecords() {
-    ends_with_empty_fasta_record_ = std::exchange(has_empty_fasta_record_, false);
+    ends_with_empty_record_ = std::exchange(has_empty_record_, false);
     is_at_batch_end_ = base_count_ - batch_start_ >= batch_base_count_ && read_count_ % 2 == 0;
     if (is_at_batch_end_) batch_start_ = base_count_;
   }
@@ -65,8 +66,7 @@ class CutSelector {
   // with batches relates no records across their ends, whatever their names.
   bool ShouldCutBefore(uint64_t record_index, bool repeats_name) {
     if (batch_base_count_ > 0) return true;
-    // kraken2 and hisat2 drop a FASTA record without bases at the end of their input.
-    return mate_tracker_.AddRecord(record_index, repeats_name) && !ends_with_empty_fasta_record_;
+    return mate_tracker_.AddRecord(record_index, repeats_name) && !ends_with_empty_record_;
   }
 
   uint64_t GetBaseCount() const { return base_count_; }
@@ -79,8 +79,8 @@ class CutSelector {
   uint64_t read_count_ = 0;
   uint64_t batch_start_ = 0;  // base_count_ at the start of the current batch.
   bool is_at_batch_end_ = false;
-  bool has_empty_fasta_record_ = false;  // Since the last FinishRecords.
-  bool ends_with_empty_fasta_record_ = false;
+  bool has_empty_record_ = false;  // Since the last FinishRecords.
+  bool ends_with_empty_record_ = false;
   MateTracker mate_tracker_;
 };
 

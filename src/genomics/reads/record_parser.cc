@@ -201,6 +201,7 @@ absl::Status RecordParser::ReadQuality(size_t base_count, size_t sequence_line_c
 absl::Status RecordParser::ReadFastaBody(std::string* text) {
   max_fasta_line_bytes_ = std::max(max_fasta_line_bytes_, last_record_size_.header_bytes);
   std::optional<std::string_view> line;
+  bool has_sequence_line = false;
   for (; (line = lines_.PeekLine()).has_value() && !line->starts_with(kFastaMarker);
        lines_.ConsumeLine()) {
     if (line->starts_with(kFastqMarker)) return MakeRecordError("a FASTQ header in a FASTA file");
@@ -208,7 +209,10 @@ absl::Status RecordParser::ReadFastaBody(std::string* text) {
     if (!bases.empty()) AppendText(text, bases, "\n");
     last_record_size_.base_count += bases.size();
     max_fasta_line_bytes_ = std::max(max_fasta_line_bytes_, line->size());
+    has_sequence_line = true;
   }
+  // That line is the sequence of a read without bases, and hisat2 copies it.
+  if (has_sequence_line && last_record_size_.base_count == 0) AppendText(text, "\n");
   if (!line.has_value()) FF_RETURN_IF_ERROR(CheckFileEnd());
   return lines_.GetStatus().ok() ? absl::OkStatus() : MakeRecordError("");
 }

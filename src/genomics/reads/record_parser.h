@@ -43,8 +43,8 @@ class RecordParser {
   absl::StatusOr<bool> FindRecord();
 
   // Consumes the record that FindRecord found. If `text` is not null, appends the record in the
-  // form that every aligner accepts: LF line ends, no blank lines, and four lines for FASTQ. Bases
-  // and quality values lose trailing white space, and the header keeps it.
+  // form that every aligner accepts: LF line ends, four lines for FASTQ, and no blank line but for
+  // an empty sequence. Bases and quality values lose trailing white space, and the header keeps it.
   absl::Status ReadRecord(std::string* text);
 
   // A faster FindRecord and ReadRecord for a buffered FASTQ record that already has that form.

@@ -127,7 +127,9 @@ class LockstepCutter : public TaskCutter {
       }
       if (needs_checks) FF_RETURN_IF_ERROR(CheckRecordBodies());
       for (const auto& cursor : cursors_) {
-        selector.AddRead(cursor->GetRecord().size, cursor->IsFasta());
+        // kraken2 and hisat2 drop a FASTA record without bases at the end of their input.
+        selector.AddRead(cursor->GetRecord().size,
+                         cursor->IsFasta() || options_.keeps_read_after_empty_read);
         task.has_matching_header |= (cursor->GetRecord().glob_matches & kHeaderGlobBit) != 0;
         cursor->SkipRecord();
       }

@@ -48,6 +48,9 @@ struct CutOptions {
   // Makes each FASTA task but the last end with a blank line, for a program that reads the last
   // line of its input twice.
   bool adds_blank_lines = false;
+  // Applies FASTA's rule to FASTQ: no task ends with a read without bases. hisat2 copies the read
+  // that follows one to the files of --un and --al in another form than a first read.
+  bool keeps_read_after_empty_read = false;
   // Refuses a read without a name, for a program that names it by its index in the task.
   bool requires_read_names = false;
   std::vector<std::string> name_globs;

@@ -45,7 +45,8 @@ absl::Status JobInput::RecordVersions() {
 void JobInput::ConfigureCuts(const proto::ProgramDescription& program, bool cuts_at_lane_ends) {
   CutOptions options{.batch_base_count = program.batch_base_count(),
                      .cuts_at_lane_ends = cuts_at_lane_ends,
-                     .adds_blank_lines = program.merge_plan().repeats_last_fasta_line()};
+                     .adds_blank_lines = program.merge_plan().repeats_last_fasta_line(),
+                     .keeps_read_after_empty_read = !program.merge_plan().read_files().empty()};
   if (!options_.allow_split_dependence) {
     options.requires_read_names = program.merge_plan().needs_read_names();
     header_check_.emplace(program).AddGlobs(options);
