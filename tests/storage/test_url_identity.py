@@ -1,5 +1,8 @@
 """Which URLs name one input and one version of it, and which of their parts are secret."""
 
+import base64
+import json
+import re
 import subprocess
 import threading
 
@@ -10,6 +13,8 @@ from storage.fault_proxy import Response
 from storage.s3_server import run_s3_server
 from storage.storage_jobs import create_copy_scenario, create_storage_job
 from storage.storage_network import StorageNetwork
+
+CHECKSUM_BYTES = 10
 
 
 @pytest.fixture(scope="module")
@@ -48,6 +53,25 @@ def test_job_key_compares_queries_without_their_signatures(job):
     assert submit_job(url.replace("X-Amz-Signature=", "X-Amz-Signature=0")) == (job_id, "")
     for other_url in (url + "&versionId=2", url + "&sample=2"):
         assert "other inputs" in submit_job(other_url)[1]
+
+
+def test_job_key_matches_a_stored_digest_without_queries(job):
+    def submit_job():
+        return job.start_map("--detach", f"--job-key={job.directory}").communicate(timeout=120)
+
+    job_id, _ = submit_job()
+    job.assert_success(job.pool.start_command("wait", job_id.strip()))
+    key = f"/flockfork/job-service/finished/{job_id.strip()}"
+    (entry,) = json.loads(job.pool.run_etcdctl("store0", "get", "-w", "json", key))["kvs"]
+    # A failure_reason replaces the digest's second half. A checksum is optional.
+    record = base64.b64decode(entry["value"])[CHECKSUM_BYTES:]
+    record, count = re.subn(
+        rb"\x82\x01\x20(.{16}).{16}", b"\x82\x01\x10\\1\x42\x0e" + b"-" * 14, record, 1, re.DOTALL
+    )
+    (job.directory / "record").write_bytes(record)
+    with open(job.directory / "record") as stream:
+        job.pool.run_etcdctl("store0", "put", key, stdin=stream)
+    assert count == 1 and submit_job() == (job_id, "")
 
 
 @pytest.mark.parametrize("route", ["job key", "S3 URL", "password", "proxy"])
