@@ -21,7 +21,7 @@ test_packages=(
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
-  fastp seqtk
+  fastp python3-apsw seqtk
   glusterfs-client glusterfs-server python3-boto3 python3-fusepy
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
@@ -50,18 +50,19 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# Installs the program $1, which Debian 12 lacks, from conda-forge's package $2.
+# Installs the program $1, which Debian 12 lacks, from version $3 of conda-forge's package $2.
 install_conda_program() {
   local prefix=/usr/local/lib/flockfork-$1 micromamba_path
-  if [[ -x $prefix/bin/$1 ]] || command -v "$1" >/dev/null; then return; fi
-  # --quiet would also suppress the errors.
-  if micromamba_path=$(command -v micromamba) &&
-    run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
-      --override-channels --channel conda-forge "$2" >/dev/null; then
+  if [[ -x $prefix/bin/$1 ]] && compgen -G "$prefix/conda-meta/$2-$3-*.json" >/dev/null; then
     return
   fi
-  echo "$0: $1 is not in PATH, and micromamba is missing or has failed, so the tests with" \
-    "$1 will fail; install one of them and run this script again" >&2
+  if ! micromamba_path=$(command -v micromamba); then
+    echo "$0: the tests need $2 $3 from conda-forge; put micromamba in PATH" >&2
+    exit 1
+  fi
+  # --quiet would also suppress the errors.
+  run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
+    --override-channels --channel conda-forge "$2==$3" >/dev/null
 }
 
 install_debian_packages() {
@@ -102,6 +103,6 @@ install_debian_packages() {
 
 install_debian_packages
 if [[ ${1-} != --no-test-tools ]]; then
-  install_conda_program apptainer apptainer
-  install_conda_program minio minio-server
+  install_conda_program apptainer apptainer 1.4.5
+  install_conda_program minio minio-server 2025.01.20.14.49.07
 fi

@@ -11,11 +11,13 @@ source scripts/job-count.sh
 
 readonly ALL_STAGES=(unit pool sanitize threads fuzz emulated lint)
 readonly FUZZ_SECONDS=10
-# Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Each worker
-# runs a pool of several daemons. Root must leave no cache files in the user's checkout. Tests
-# interrupt programs, which would inherit an ignored SIGINT if this script ran in the background.
+# Each worker of pytest runs a pool of several daemons, whose leases expire if they wait for a core.
+readonly POOL_COUNT=$(((FLOCKFORK_JOB_COUNT * 3 + 7) / 8))
+# Debian's modules belong to /usr/bin/python3, which need not be the python3 in PATH. Root must
+# leave no cache files in the user's checkout. Tests interrupt programs, which would inherit an
+# ignored SIGINT if this script ran in the background.
 readonly PYTEST_COMMAND=(env --default-signal PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3
-  -m pytest -p no:cacheprovider --numprocesses $((FLOCKFORK_JOB_COUNT / 2)) --durations 10)
+  -m pytest -p no:cacheprovider --numprocesses "$POOL_COUNT" --durations 10)
 readonly CTEST_COMMAND=(ctest --timeout 900 --output-on-failure --no-tests=error)
 readonly THREAD_SANITIZER_POOL_TESTS=(
   tests/pool/test_failover.py::test_clone_of_a_lost_host_restarts_elsewhere
@@ -52,44 +54,53 @@ run_unit_tests() {
     --parallel "$FLOCKFORK_JOB_COUNT"
 }
 
-# Starts job $1, a part of a stage that does not depend on the real clock, once job $2 (if not empty)
-# has ended. The remaining arguments are its command.
-start_background_job() {
-  local TIMEFORMAT="--- $1: the background job took %0R s, %0U s of user and %0S s of system time"
+# Runs job $1, a part of a stage that does not depend on the real clock. The remaining arguments are
+# its command. The stage reports the outcome.
+run_job() {
+  local TIMEFORMAT="--- $1: the job took %0R s, %0U s of user and %0S s of system time"
   rm -f "build/$1.passed"
-  : >"build/$1.log"
-  {
-    [[ -z $2 ]] || tail --follow --pid="${background_pids[$2]}" /dev/null
-    time env --default-signal=INT "${@:3}"
-  } &>"build/$1.log" && touch "build/$1.passed" &
-  background_pids[$1]=$!
+  if { time env --default-signal=INT "${@:2}"; } &>"build/$1.log"; then touch "build/$1.passed"; fi
 }
 
-# Jobs that use all cores run one at a time, on the cores that the tests leave idle.
-enqueue_batch_job() {
-  start_background_job "$1" "$last_batch_job" chrt --idle 0 "${@:2}"
-  last_batch_job=$1
-}
-
-# A stage is a subshell, so it cannot use `wait`.
-wait_for_background_job() {
-  tail --lines=+1 --follow --pid="${background_pids[$1]}" "build/$1.log"
+report_job() {
+  cat "build/$1.log"
   [[ -e build/$1.passed ]]
 }
 
-run_lint_stage() { wait_for_background_job lint; }
+has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
+
+# Compilers and emulators would take the cores, the memory and the disk from the tests that depend on
+# the real clock, so all jobs end before the first such test. Those that use all cores run one at a
+# time, on the cores that the long ones leave idle.
+run_jobs() {
+  if has_stage emulated; then run_job emulated-long scripts/emulator/run-tests.sh long & fi
+  if has_stage sanitize; then
+    run_job sanitize nice scripts/build-instrumented.sh sanitize
+    # The simulator's tests take minutes under sanitizers.
+    run_job simulator "${CTEST_COMMAND[@]}" --test-dir build-sanitize/tests/simulator \
+      --parallel $(((FLOCKFORK_JOB_COUNT + 3) / 4)) &
+  fi
+  for stage in fuzz threads; do
+    if has_stage "$stage"; then run_job "$stage" nice scripts/build-instrumented.sh "$stage"; fi
+  done
+  if has_stage emulated; then run_job emulated-short nice scripts/emulator/run-tests.sh short & fi
+  if has_stage lint; then run_job lint nice -n 19 scripts/lint.sh; fi
+  wait
+}
+
+run_lint_stage() { report_job lint; }
 
 run_unit_stage() { run_unit_tests build '^$'; }
 
 run_sanitize_stage() {
-  wait_for_background_job sanitize
+  report_job sanitize
   run_unit_tests build-sanitize ^simulator
 }
 
-run_simulator_stage() { wait_for_background_job simulator; }
+run_simulator_stage() { report_job simulator; }
 
 run_fuzz_stage() {
-  wait_for_background_job fuzz
+  report_job fuzz
   local -A fuzzer_pids
   for fuzzer in build-fuzz/fuzzers/*_fuzzer; do
     "$fuzzer" -max_total_time="$FUZZ_SECONDS" -verbosity=0 -print_final_stats=1 -print_funcs=0 \
@@ -106,7 +117,7 @@ run_fuzz_stage() {
 run_pool_stage() { run_as_root build "${PYTEST_COMMAND[@]}"; }
 
 run_threads_stage() {
-  wait_for_background_job threads
+  report_job threads
   run_unit_tests build-threads '^$' scripts/thread-sanitizer/run.sh
   run_as_root build-threads scripts/thread-sanitizer/run.sh "${PYTEST_COMMAND[@]}" \
     "${THREAD_SANITIZER_POOL_TESTS[@]}"
@@ -115,8 +126,8 @@ run_threads_stage() {
 run_emulated_stage() {
   local exit_status=0
   scripts/emulator/run-tests.sh parallel || exit_status=$?
-  wait_for_background_job emulated-short || exit_status=$?
-  wait_for_background_job emulated-long
+  report_job emulated-short || exit_status=$?
+  report_job emulated-long
   return "$exit_status"
 }
 
@@ -135,27 +146,9 @@ echo "=== build: started at $SECONDS s"
 scripts/build.sh all
 echo "=== build: passed at $SECONDS s"
 
-declare -A background_pids
-last_batch_job=""
-for stage in "${stages[@]}"; do
-  case $stage in
-    lint) enqueue_batch_job lint scripts/lint.sh ;;
-    fuzz | threads) enqueue_batch_job "$stage" scripts/build-instrumented.sh "$stage" ;;
-    sanitize)
-      enqueue_batch_job sanitize scripts/build-instrumented.sh sanitize
-      # The simulator's tests take minutes under sanitizers, so their result is reported last.
-      start_background_job simulator sanitize nice "${CTEST_COMMAND[@]}" \
-        --test-dir build-sanitize/tests/simulator --parallel $(((FLOCKFORK_JOB_COUNT + 3) / 4))
-      stages+=(simulator)
-      ;;
-    emulated)
-      start_background_job emulated-long "" scripts/emulator/run-tests.sh long
-      # The shards end at different times, so later batch jobs do not wait for them.
-      start_background_job emulated-short "$last_batch_job" \
-        nice -n 19 scripts/emulator/run-tests.sh short
-      ;;
-  esac
-done
+echo "=== jobs: started at $SECONDS s"
+run_jobs
+if has_stage sanitize; then stages+=(simulator); fi
 
 failed_stages=()
 for stage in "${stages[@]}"; do

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import tempfile
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -15,8 +16,27 @@ from map_jobs import build_indexes
 
 LOG_TAIL_LINE_COUNT = 25
 LOG_HOST_LIMIT = 12
+LOG_OFFSETS_KEY = pytest.StashKey[dict[Path, int]]()
+# The caller's settings would change what the tests run, or send their requests to other machines.
+FOREIGN_VARIABLE_PATTERN = re.compile(
+    r"(?i:.*_proxy)|(AWS|MINIO|SLURM|APPTAINER|SINGULARITY|ETCDCTL|ETCD)_.*|LD_PRELOAD|TMPDIR"
+    r"|FLOCKFORK_(ASSUME_INDEPENDENT|CLONE_HOSTS|POOL|SOCKET)"
+)
+FIXED_VARIABLES = {
+    "AWS_EC2_METADATA_DISABLED": "true",
+    "BLAST_USAGE_REPORT": "false",
+    "LANG": "C.UTF-8",
+    "MINIO_UPDATE": "off",
+    "REF_PATH": "/nonexistent",
+}
 
 _running_pools: list[LocalPool] = []
+
+
+def pytest_configure() -> None:
+    for name in list(filter(FOREIGN_VARIABLE_PATTERN.fullmatch, os.environ)):
+        del os.environ[name]
+    os.environ.update(FIXED_VARIABLES)
 
 
 @contextlib.contextmanager
@@ -66,6 +86,15 @@ def shared_pool() -> Iterator[LocalPool]:
         yield local_pool
 
 
+@pytest.fixture(autouse=True)
+def end_commands_of_test() -> Iterator[None]:
+    """Ends what a test has started on the pools of wider fixtures, which are set up before it."""
+    with contextlib.ExitStack() as stack:
+        for local_pool in _running_pools:
+            stack.enter_context(local_pool.scope_commands())
+        yield
+
+
 @pytest.fixture(scope="session")
 def site(shared_pool: LocalPool) -> Iterator[Site]:
     with tempfile.TemporaryDirectory(prefix="flockfork-site-", dir="/tmp") as directory:
@@ -97,13 +126,24 @@ def index_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return directory
 
 
+def _list_log_paths() -> Iterator[Path]:
+    for local_pool in _running_pools:
+        yield from sorted(local_pool.directory.glob("host*/log"))[:LOG_HOST_LIMIT]
+
+
+@pytest.hookimpl(tryfirst=True)  # type: ignore[misc]
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    item.stash[LOG_OFFSETS_KEY] = {path: path.stat().st_size for path in _list_log_paths()}
+
+
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # pluggy has no annotations.
-def pytest_runtest_makereport() -> Generator[None, Any, None]:
-    """Adds the end of each daemon's log to the report of a failed test."""
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    """Adds the last lines that each daemon has logged during a failed test to its report."""
     report = (yield).get_result()
     if not report.failed:
         return
-    for local_pool in _running_pools:
-        for log_path in sorted(local_pool.directory.glob("host*/log"))[:LOG_HOST_LIMIT]:
-            lines = log_path.read_text(errors="replace").splitlines()
+    offsets = item.stash.get(LOG_OFFSETS_KEY, dict[Path, int]())
+    for log_path in _list_log_paths():
+        offset = offsets.get(log_path, 0)
+        if lines := log_path.read_bytes()[offset:].decode(errors="replace").splitlines():
             report.sections.append((str(log_path), "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))

@@ -1,10 +1,11 @@
 """Drives a local pool through the `flockfork` command, as a user would."""
 
+import contextlib
 import json
 import os
 import subprocess
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -65,6 +66,19 @@ class LocalPool:
         for process in self._processes:
             with process:  # Closes the pipes and reaps the process.
                 pass
+
+    @contextlib.contextmanager
+    def scope_commands(self) -> Iterator[None]:
+        """Ends the processes that start_command starts within the block."""
+        earlier_count = len(self._processes)
+        try:
+            yield
+        finally:
+            for process in self._processes[earlier_count:]:
+                process.kill()
+                # A process that waits for a paused host ends with the pool.
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(timeout=10)
 
     def start_command(self, *arguments: Argument, **options: Any) -> subprocess.Popen[Any]:
         """Starts `flockfork arguments...`, by default with text pipes for its standard streams."""

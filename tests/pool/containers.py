@@ -19,7 +19,7 @@ SECCOMP_RET_ERRNO = 0x50000
 
 
 def find_apptainer() -> str:
-    path = shutil.which("apptainer", path=f"{APPTAINER_DIRECTORY}:{os.environ['PATH']}")
+    path = shutil.which("apptainer", path=APPTAINER_DIRECTORY)
     assert path, (
         "apptainer is missing; install micromamba and run scripts/install-dependencies.sh, or "
         "deselect its tests with -k 'not apptainer'"

@@ -58,7 +58,7 @@ def discard_stopped_process(namespace):
     "is_memory_discarded", [pytest.param(False, marks=pytest.mark.emulated), True]
 )
 def test_clone_fetches_pages_after_the_sandbox_has_ended(
-    create_pool, tmp_path, is_memory_discarded
+    create_pool, request, tmp_path, is_memory_discarded
 ):
     settings = {"source_timeout_seconds": 3} if is_memory_discarded else {}
     pool = create_pool(2, settings=settings)
@@ -66,6 +66,9 @@ def test_clone_fetches_pages_after_the_sandbox_has_ended(
     parent = pool.start_command("run", "--", *SANDBOX, sys.executable, "-c", SCRIPT, cwd=tmp_path)
     assert (line := parent.stdout.readline()), parent.communicate()[1]
     fork_id, namespace = line.split()
+    # An open namespace keeps its inode number, which another test's could get otherwise.
+    namespace_file = open(f"/proc/{list_processes(namespace)[0]}/ns/pid")
+    request.addfinalizer(namespace_file.close)
     daemon_pid = pool.get_daemon_pid("host0")
     if is_memory_discarded:
         os.kill(daemon_pid, signal.SIGSTOP)  # Delays the copy.

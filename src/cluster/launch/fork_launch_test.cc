@@ -1,5 +1,7 @@
 #include "cluster/launch/fork_launch.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/host/control_service.h"
 #include "cluster/host/testing/host_fixture.h"
 #include "cluster/launch/fork_record.h"
@@ -98,6 +100,8 @@ class ForkLaunchTest : public SingleEtcdFixture {
 };
 
 TEST_F(ForkLaunchTest, ImageOfAnExitedGuestIsLaunchedRepeatedlyAndFromAnyHost) {
+  // ThreadSanitizer does not see the guard of spdlog's registry, so no launch may create that.
+  ASSERT_NE(spdlog::default_logger(), nullptr);
   const SharedCapturedImage image = CaptureImage();
   const auto launch_image = [&] { return LaunchImage(first_host_, image); };
   auto first_fork_id = std::async(std::launch::async, launch_image);

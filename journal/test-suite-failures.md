@@ -1,0 +1,24 @@
+# Why the whole test suite failed, and the postponed changes
+
+Three of four runs on changes after `3e673cad` failed, and one run on that commit hung.
+
+## The postponed changes
+
+Commit `eca30630` has them: CRAM, duplicate marking, filters, preemption and several processes for each Python clone, mixed with bug fixes. The commit after it restores the tree of
+`3e673cad`. Its bug fixes were ported singly, each with its file in `bugs/`. Its fixes for LLVM's OpenMP and for the messages about refused programs are not yet ported; those bugs are known issues.
+
+## The failures
+
+| Failure | Cause | Evidence | Change |
+|---|---|---|---|
+| Nine tests of CRAM and Picard | `REF_PATH` was unset in that environment, so samtools warned about a public server | The warning is in the failed assertion | `tests/conftest.py` sets it, and removes the caller's proxy, AWS and Slurm variables |
+| `marked-mixed` and `marked-workers`: status 0 with another output | The same. The checker digests the standard error of `samtools view` with the records | Each of the five printed digests covers exactly 144 bytes too many, the length of that warning. Not rerun. The first guess was the longer path of the checkout | None in the product |
+| The backlog episode hung | A preempted job whose snapshot had died | That commit's `suspended_job_waits_for_ever.md` | None: `3e673cad` has no preemption |
+| `interrupted_wait` | Still inferred. [The untimed variant](bugs/signal_does_not_interrupt_untimed_wait.md) reproduces, and is fixed | | |
+| A refused start ended a hold | [Ported](bugs/refused_start_ends_hold.md) | A forcing unit test | |
+| An `imap` test | Its limit assumed one item on each clone, which only the postponed changes break | By reading | None |
+| Five tests lost cached images | Hosts evict images under memory pressure, which 30 emulators caused | Inferred | All builds, linters and counting emulators end before the first test on the real clock |
+| The hang | `tail --pid` waited for a kernel thread that had got a finished job's process ID | Seen | The script waits for its own children. Two tests hold a pidfd or the namespace instead of a number |
+
+Pools share 32 cores among 12 workers instead of 16. Each test's commands end with it, also on a shared pool. MinIO and Apptainer have fixed versions, and a failed installation stops the run.
+No test's limits, timing, workload or seed changed.
