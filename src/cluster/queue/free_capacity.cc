@@ -10,6 +10,10 @@
 namespace flockfork {
 namespace {
 
+// A host refuses starts until an ended clone has released its resources, which must not end a hold.
+// The delays of these retries add up to 2.5 s. A host that still refuses keeps no other one idle.
+constexpr uint32_t kMaxFailedStartsForHold = 8;
+
 void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) {
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_full, candidate.clone_count,
@@ -145,7 +149,11 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
 bool FreeCapacity::HoldHostsForRequest(const QueueRequest& request, uint32_t elapsed_delay_count,
                                        bool is_overdue) {
   const CloneDemand& demand = request.placement.demand;
-  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  PlacementRequest placement = request.placement;
+  if (request.failed_start_count <= kMaxFailedStartsForHold) {
+    for (const std::string& name : request.refusing_hosts) placement.excluded_hosts.erase(name);
+  }
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
   if (candidates.size() < request.min_clone_count) return false;
   RemoveColdCandidates(candidates, request.max_clone_count, elapsed_delay_count);
   if (!is_overdue) KeepLeastLoadedHosts(candidates, request.min_clone_count);

@@ -405,6 +405,24 @@ TEST(QueuePolicyTest, RefusedGrantsMakeNoForkOverdue) {
   }
 }
 
+TEST(QueuePolicyTest, HoldOutlastsTemporaryRefusalsOnly) {
+  SimulatedPool pool(2);
+  pool.SubmitJob({.work = 3});
+  pool.RunSteps(1);
+  QueueRequest& wide = pool.requests[pool.SubmitJob({.min_clone_count = 2})];
+  for (int index = 0; index < 2; ++index) pool.SubmitJob({.work = 1});
+  pool.RunSteps(2);
+  ASSERT_EQ(pool.forks.size(), 1);
+  const QueueRequest& small = pool.requests[pool.SubmitJob({})];
+  const std::vector<WaitingRequest> requests = {{&wide}, {&small}};
+  wide.refusing_hosts = {"0"};
+  wide.placement.excluded_hosts = {"0"};
+  for (wide.failed_start_count = 1; wide.failed_start_count <= 8; ++wide.failed_start_count) {
+    EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint(3s)).empty());
+  }
+  EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint(3s)).contains(1));
+}
+
 TEST(QueuePolicyTest, OverdueForkIsNotBypassedOnAHostThatItDoesNotPrefer) {
   SimulatedPool pool(2);
   for (proto::HostRecord& host : pool.hosts) host.set_max_clone_count(2);

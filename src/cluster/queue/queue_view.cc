@@ -94,9 +94,11 @@ absl::Status QueueView::PutEntry(const etcd::KeyValue& stored, TimePoint now) {
   Entry& entry = entries_[stored.key()] = {.stored = stored, .request = DecodeQueueRequest(value)};
   QueueRequest& request = entry.request;
   entry.is_for_restart = request.max_clone_count == 0;
-  for (const std::string& name : request.refusing_hosts) {
-    if (!request.placement.excluded_hosts.insert(name).second) continue;
-    entry.avoided_host_names.push_back(name);
+  // The remaining hosts are excluded only until retry_time.
+  std::erase_if(request.refusing_hosts, [&](const std::string& name) {
+    return !request.placement.excluded_hosts.insert(name).second;
+  });
+  if (!request.refusing_hosts.empty()) {
     entry.retry_time = now + GetRetryDelay(request.failed_start_count);
   }
   if (value.has_grant()) {
@@ -139,7 +141,7 @@ QueueView::Input QueueView::PrepareInput(TimePoint now) {
   for (auto& [key, entry] : entries_) {
     if (entry.retry_time <= now) {
       entry.retry_time = TimePoint::max();
-      for (const std::string& name : entry.avoided_host_names) {
+      for (const std::string& name : entry.request.refusing_hosts) {
         entry.request.placement.excluded_hosts.erase(name);
       }
     }

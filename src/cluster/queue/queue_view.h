@@ -46,8 +46,7 @@ class QueueView {
     QueueRequest request;  // After a grant, what remains of it.
     bool is_for_restart = false;
     std::vector<std::string> granted_host_names;
-    std::vector<std::string> avoided_host_names;  // Among the excluded hosts until retry_time.
-    TimePoint retry_time = TimePoint::max();
+    TimePoint retry_time = TimePoint::max();    // Until then, the refusing hosts are excluded.
     TimePoint removal_time = TimePoint::max();  // Set once the key is deleted.
   };
 
