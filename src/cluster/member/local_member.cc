@@ -58,8 +58,12 @@ absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) 
 }
 
 absl::StatusOr<uint32_t> LocalMember::ReadCloneCount() {
-  FF_ASSIGN_OR_RETURN(const ForkState state,
-                      context_.forks.ReadMember(identity_.fork_id, kParentId, GetStoreDeadline()));
+  // The caller sets no timeout, and a read can take several seconds after the loss of etcd's
+  // leader.
+  constexpr Duration kReadTimeout = 15s;
+  FF_ASSIGN_OR_RETURN(
+      const ForkState state,
+      context_.forks.ReadMember(identity_.fork_id, kParentId, Clock::now() + kReadTimeout));
   return state.record.clone_hosts_size();
 }
 
