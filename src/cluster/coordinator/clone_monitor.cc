@@ -55,7 +55,8 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
     const proto::MemberRecord& clone = state.members[clone_id];
     Observation& observation = GetObservation(state, clone_id);
     if (clone.has_exited() || observation.IsReleasing(now)) continue;
-    if (IsFenced(state.record, clone, clone.attempt()) && !observation.is_released) {
+    if (IsFenced(state.record, clone, clone.attempt()) &&
+        !MayBeRunning(state, clone_id, observation)) {
       lost_attempts.push_back({clone_id, {kKilledReason}});
     } else if (clone.has_host()) {
       const HostStatus host_status = GetMemberHostStatus(io_, state, clone_id);
@@ -70,6 +71,13 @@ std::vector<CloneMonitor::LostAttempt> CloneMonitor::CheckClones(const ForkState
   }
   has_checked_clones_ = true;
   return lost_attempts;
+}
+
+// Only its host knows whether an inherited attempt has exited and still commits its output.
+bool CloneMonitor::MayBeRunning(const ForkState& state, uint32_t clone_id,
+                                const Observation& observation) {
+  return observation.is_released || (observation.is_inherited && SparesExitedClones(state.record) &&
+                                     !IsFinal(state.members[clone_id]));
 }
 
 bool CloneMonitor::IsReleasing(TimePoint now) const {
@@ -142,7 +150,7 @@ void CloneMonitor::SendHeartbeats(const ForkState& state, TimePoint now) {
   const int64_t urgent_revision = FindUrgentRevision(state);
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     Observation* const observation = FindCallableClone(state, clone_id, now);
-    if (observation == nullptr || !observation->is_released ||
+    if (observation == nullptr || !MayBeRunning(state, clone_id, *observation) ||
         (now < observation->last_call_time + kHeartbeatInterval &&
          observation->acknowledged_revision >= urgent_revision)) {
       continue;

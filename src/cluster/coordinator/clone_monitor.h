@@ -53,6 +53,9 @@ class CloneMonitor {
     std::optional<std::string> refusal;  // Why the host can never run the attempt.
   };
 
+  // True if the attempt's host gets heartbeats, and records the attempt's end after a kill.
+  static bool MayBeRunning(const ForkState& state, uint32_t clone_id,
+                           const Observation& observation);
   Observation& GetObservation(const ForkState& state, uint32_t clone_id);
   // Returns null unless the clone's host can be called now.
   Observation* FindCallableClone(const ForkState& state, uint32_t clone_id, TimePoint now);

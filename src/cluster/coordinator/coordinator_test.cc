@@ -167,6 +167,17 @@ TEST_F(CloneMonitorTest, ExitedCloneOfAKilledForkKeepsServingItsNestedFork) {
   EXPECT_FALSE(GetMember(1).has_exited());
 }
 
+TEST_F(CloneMonitorTest, TakeoverAfterTheEndOfTheTaskQueueLeavesTheExitToTheHost) {
+  io_.ChangeRecord().set_epoch(2);
+  io_.ChangeRecord().set_is_killed(true);
+  io_.ChangeRecord().set_kill_cause(proto::ForkRecord::TASK_QUEUE_ENDED);
+  io_.ChangeRecord().set_stdout_is_result(true);
+  AdvanceTime(30s);
+  EXPECT_THAT(io_.release_batch_sizes, IsEmpty());
+  EXPECT_EQ(io_.last_updates["host1"].serialized_record(), io_.state.record.SerializeAsString());
+  EXPECT_FALSE(GetMember(1).has_exited());
+}
+
 TEST_F(CloneMonitorTest, KilledCloneIsNeverReleased) {
   io_.ChangeRecord().set_is_killed(true);
   AdvanceTime(0s);
