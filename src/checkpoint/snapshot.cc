@@ -70,7 +70,7 @@ absl::Status CaptureAttempt::Run() {
     std::optional<TracerThread> thread;
     const auto trace_guest = [&] {
       pthread_setname_np(pthread_self(), "ff-tracer");
-      RunInTracerProcess([&] { status = TraceGuest(); });
+      RunInTracerProcess(request_.deadline + kCaptureStepGrace, [&] { status = TraceGuest(); });
     };
     FF_RETURN_IF_ERROR(TryStartThread([&] { thread.emplace(trace_guest); }));
   }

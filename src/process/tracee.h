@@ -21,8 +21,22 @@ struct Syscall {
 // The value of orig_rax outside a system call, which keeps the kernel from restarting one.
 inline constexpr uint64_t kNoSyscall = UINT64_MAX;
 
-// ERESTART_RESTARTBLOCK: the result that a tracer sees for an interrupted timed wait.
-inline constexpr int64_t kRestartWithRestartSyscall = -516;
+// Results of an interrupted system call that are visible only to a tracer.
+inline constexpr int64_t kRestartUnlessHandlerForbids = -512;  // ERESTARTSYS
+inline constexpr int64_t kRestartAlways = -513;                // ERESTARTNOINTR
+inline constexpr int64_t kRestartUnlessHandlerRuns = -514;     // ERESTARTNOHAND
+inline constexpr int64_t kRestartWithRestartSyscall =
+    -516;  // ERESTART_RESTARTBLOCK, of timed waits
+
+inline constexpr uint64_t kSyscallInstructionBytes = 2;
+
+// Whether a stopped thread with `registers` repeats an interrupted system call when it continues.
+inline bool IsInRestartableSyscall(const user_regs_struct& registers) {
+  const auto result = static_cast<int64_t>(registers.rax);
+  return registers.orig_rax != kNoSyscall &&
+         (result == kRestartUnlessHandlerForbids || result == kRestartAlways ||
+          result == kRestartUnlessHandlerRuns || result == kRestartWithRestartSyscall);
+}
 
 // The stop signal that wait(2) reports at the entry and exit of a system call.
 inline constexpr int kSyscallStopSignal = SIGTRAP | 0x80;

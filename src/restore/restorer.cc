@@ -82,7 +82,6 @@ absl::Status Restorer::Uninstall(Tracee thread) {
 }
 
 uint64_t Restorer::GetSyscallAddress() const {
-  constexpr uint64_t kSyscallInstructionBytes = 2;
   return region_.address + GetRestorerCode().size() - kSyscallInstructionBytes;
 }
 

@@ -19,6 +19,12 @@
 namespace flockfork {
 namespace {
 
+user_regs_struct GetRegisters(const proto::Thread& thread) {
+  user_regs_struct registers{};
+  std::memcpy(&registers, thread.registers().data(), sizeof registers);
+  return registers;
+}
+
 void AddStateCalls(const proto::Thread& thread, const proto::Descriptor& descriptor,
                    Restorer& restorer, SyscallProgram& program) {
   program.AddCall("PR_SET_NAME", SYS_prctl, PR_SET_NAME, restorer.PushString(thread.name()));
@@ -29,6 +35,12 @@ void AddStateCalls(const proto::Thread& thread, const proto::Descriptor& descrip
     program.AddOptionalCall(SYS_madvise, address, kPageSize, MADV_POPULATE_READ);
     // Only a private copy stays mapped when a write splits a huge page of the image file.
     program.AddOptionalCall(SYS_madvise, address, kPageSize, MADV_POPULATE_WRITE);
+  }
+  // The thread repeats its call from user mode. A signal handler that ran while it waited for the
+  // page of that instruction would interrupt nothing.
+  if (const user_regs_struct registers = GetRegisters(thread); IsInRestartableSyscall(registers)) {
+    const uint64_t address = RoundDown(registers.rip - kSyscallInstructionBytes, kPageSize);
+    program.AddOptionalCall(SYS_madvise, address, registers.rip - address, MADV_POPULATE_READ);
   }
   if (thread.signal_stack_bytes() != 0) {
     const stack_t stack{.ss_sp = reinterpret_cast<void*>(thread.signal_stack_address()),
@@ -46,12 +58,6 @@ void AddStateCalls(const proto::Thread& thread, const proto::Descriptor& descrip
     program.AddCall("rseq", SYS_rseq, thread.rseq_address(), thread.rseq_bytes(), 0,
                     thread.rseq_signature());
   }
-}
-
-user_regs_struct GetRegisters(const proto::Thread& thread) {
-  user_regs_struct registers{};
-  std::memcpy(&registers, thread.registers().data(), sizeof registers);
-  return registers;
 }
 
 // A thread that repeated such a call from user mode would first wait for the page of its code. A

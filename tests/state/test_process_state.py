@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import os
 import re
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from local_pool import BUILD_DIRECTORY
 
 pytestmark = pytest.mark.emulated
 
+IS_EMULATED = "FLOCKFORK_EMULATED" in os.environ
 # Only the clone's own faults fetch pages.
 ON_DEMAND_SETTINGS = {"standby": False, "transport.prefetch": False, "cache.enabled": False}
 PROGRAMS_WITH_OWN_TEST = {
@@ -21,6 +23,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "discarded_shared_memory",
     "exiting_threads",
     "image_advice",
+    "interrupted_untimed_wait",
     "file_growth",
     "finished_transfer_in_parent",
     "fork_beside_discard",
@@ -114,6 +117,13 @@ def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator, thr
     tokens = (tmp_path / "tokens").read_text().split()
     # The parent writes 2 tokens, and each of 4 clone IDs 10 with its attempts and descendants.
     assert len(set(tokens)) == len(tokens) == 42
+
+
+def test_signal_ends_an_untimed_wait_whose_code_is_not_fetched(create_pool, tmp_path):
+    settings = {"transport.startup_push": False, "cache.enabled": False}
+    pool = create_pool(3, settings=settings, **({} if IS_EMULATED else {"link_mbit": 5}))
+    for _ in range(1 if IS_EMULATED else 4):
+        run_program(pool, tmp_path, "interrupted_untimed_wait")
 
 
 @pytest.mark.emulated_parallel

@@ -33,7 +33,6 @@ absl::StatusOr<pid_t> IdentifyAgent(int socket_fd, TimePoint deadline, pid_t tra
 }
 
 absl::Status CheckTrampolines(pid_t tid, const agent_protocol::Trampolines& trampolines) {
-  constexpr uint64_t kSyscallInstructionBytes = 2;
   const agent_protocol::Trampolines own = GetTrampolines();
   const uint64_t offset = trampolines.query_address - own.query_address;
   std::string code(own.syscall_address + kSyscallInstructionBytes - own.query_end_address, '\0');

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "process/tracee.h"
+
 namespace flockfork {
 namespace {
 
@@ -121,8 +123,11 @@ RangeSet PredictResumeRanges(const proto::Descriptor& descriptor) {
     for (const uint64_t address : thread.futex_page_addresses()) {
       ranges.push_back(GetPagesAround(address, 0));
     }
-    if (thread.tid() != descriptor.calling_tid()) continue;
     const user_regs_struct registers = GetRegisters(thread);
+    if (IsInRestartableSyscall(registers)) {  // The restorer populates that instruction.
+      ranges.push_back(GetPagesAround(registers.rip - 1, 1));
+    }
+    if (thread.tid() != descriptor.calling_tid()) continue;
     ranges.push_back(GetPagesAround(registers.rip, kAgentDistanceBytes));
     ranges.push_back(GetPagesAround(registers.rsp, kAgentDistanceBytes));  // The agent's own calls.
     ranges.push_back(GetPagesAround(registers.rsp + kPageSize, kPageSize));  // The callers' frames.

@@ -319,9 +319,12 @@ absl::Status GuestThreads::DescribeCaller() {
 
 absl::Status GuestThreads::QueryThreads(absl::FunctionRef<absl::Status()> use_agent,
                                         absl::FunctionRef<void()> on_caller_stopped) {
+  // The agent reads the timers. One that expired after the read of its thread's pending signals,
+  // and before that of its setting, would be lost.
+  FF_RETURN_IF_ERROR(
+      tracers_.RunTask([&](size_t index) { return index == 0 ? use_agent() : absl::OkStatus(); }));
   FF_RETURN_IF_ERROR(tracers_.RunTask([&](size_t index) {
     if (index == 0) {
-      FF_RETURN_IF_ERROR(use_agent());
       FF_RETURN_IF_ERROR(StopCaller());
       on_caller_stopped();
     }

@@ -97,7 +97,8 @@ ParentPause::ParentPause(const PeerIdentity& parent, pid_t calling_tid, uint64_t
   }
   thread_.emplace([this, parent, calling_tid, deadline] {
     pthread_setname_np(pthread_self(), kParentPauseThreadName);
-    RunInTracerProcess([&] { status_ = TraceParent(parent, calling_tid, deadline); });
+    RunInTracerProcess(deadline + kCaptureStepGrace,
+                       [&] { status_ = TraceParent(parent, calling_tid, deadline); });
     if (!may_fork_.HasBeenNotified()) may_fork_.Notify();
   });
   may_fork_.WaitForNotification();

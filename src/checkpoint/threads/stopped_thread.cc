@@ -12,13 +12,6 @@
 namespace flockfork {
 namespace {
 
-// Results of an interrupted system call that are visible only to a tracer.
-constexpr int64_t kRestartUnlessHandlerForbids = -512;  // ERESTARTSYS
-constexpr int64_t kRestartAlways = -513;                // ERESTARTNOINTR
-constexpr int64_t kRestartUnlessHandlerRuns = -514;     // ERESTARTNOHAND
-
-constexpr uint64_t kSyscallInstructionBytes = 2;
-
 // Calls that fail with EINTR after a stop although no handler ran (signal(7)). None has had an
 // effect by then.
 constexpr int kCallsThatFailAfterStop[] = {
@@ -56,13 +49,6 @@ void MakeSyscallRestart(const Tracee& tracee, user_regs_struct& registers) {
 }
 
 }  // namespace
-
-bool IsInRestartableSyscall(const user_regs_struct& registers) {
-  const auto result = static_cast<int64_t>(registers.rax);
-  return registers.orig_rax != kNoSyscall &&
-         (result == kRestartUnlessHandlerForbids || result == kRestartAlways ||
-          result == kRestartUnlessHandlerRuns || result == kRestartWithRestartSyscall);
-}
 
 absl::StatusOr<StoppedThread> StoppedThread::WaitForInterrupt(Tracee tracee, TimePoint deadline) {
   FF_RETURN_IF_ERROR(tracee.WaitForInterrupt(deadline));

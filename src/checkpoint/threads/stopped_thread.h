@@ -4,9 +4,6 @@
 
 namespace flockfork {
 
-// Whether a stopped thread with `registers` repeats an interrupted system call when it continues.
-bool IsInRestartableSyscall(const user_regs_struct& registers);
-
 // A thread of a guest in a ptrace stop, which would continue correctly if it were detached.
 class StoppedThread {
  public:

@@ -28,7 +28,10 @@ class TracerThread {
 // Runs `run` in a child process that shares this one's memory and descriptors, while the calling
 // thread waits. SIGSTOP to the daemon does not stop that child, so it can resume its tracees at a
 // deadline. It is killed with the daemon. If no process can be created, the caller runs `run`.
-void RunInTracerProcess(const std::function<void()>& run);
+//
+// If the daemon is stopped and `run` has not returned a second after `deadline`, the child exits,
+// which detaches its tracees. The daemon then aborts once it continues.
+void RunInTracerProcess(TimePoint deadline, const std::function<void()>& run);
 
 // Threads that trace in parallel. A tracee belongs to the thread that attached to it, so each index
 // always runs on the same thread. Index 0 runs on the owner's.
