@@ -1,6 +1,7 @@
 """Files whose offset another thread of the parent has moved during the capture.
 
-A clone has an O_PATH descriptor of a socket in place of each, which fails all I/O.
+A clone has an O_PATH descriptor in place of each, which fails all I/O. So it has for a large file
+that is open for writing.
 """
 
 import contextlib
@@ -8,16 +9,15 @@ import errno
 import fcntl
 import io
 import os
-import socket
-import stat
 from typing import Any, NoReturn
 
 _REFUSED_METHOD_NAMES = "fileno read readall readinto seek tell truncate write".split()
 
 
 def revoke_descriptor(fd: int) -> None:
-    """Does to `fd` what the daemon does for OpenFile.REVOKED_FILE of proto/descriptor.proto."""
-    with socket.socket(socket.AF_UNIX) as placeholder:
+    """Makes the daemon capture `fd` as OpenFile.REVOKED_FILE of proto/descriptor.proto."""
+    with open(os.memfd_create("flockfork"), "wb") as placeholder:
+        placeholder.truncate(os.fstat(fd).st_size)
         new_fd = os.open(f"/proc/self/fd/{placeholder.fileno()}", os.O_PATH)
     os.dup2(new_fd, fd, os.get_inheritable(fd))
     os.close(new_fd)
@@ -25,8 +25,7 @@ def revoke_descriptor(fd: int) -> None:
 
 def is_revoked(fd: int) -> bool:
     with contextlib.suppress(OSError, ValueError):
-        is_path = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_PATH)
-        return is_path and stat.S_ISSOCK(os.fstat(fd).st_mode)
+        return bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_PATH)
     return False
 
 
@@ -46,8 +45,8 @@ def revoke_file_objects(files: list[Any]) -> None:
 def _refuse_methods(raw: io.FileIO) -> None:
     def refuse_call(*_: object) -> NoReturn:
         message = (
-            "another thread of the parent moved the offset during the capture; open the file in the"
-            " item or in the initializer"
+            "another thread of the parent moved the offset during the capture, or the file is open"
+            " for writing and exceeds 256 MiB; open the file in the item or in the initializer"
         )
         raise OSError(errno.EBADF, message, raw.name)
 

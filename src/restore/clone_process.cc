@@ -94,7 +94,8 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
                                                      Restorer& restorer, FdTable& fd_table) {
   const auto open_served_file = [&](int file_index) -> absl::StatusOr<UniqueFd> {
     FF_RETURN_IF_ERROR(MountServedFiles(request));
-    served_file_indexes.push_back(file_index);
+    if (descriptor.open_files(file_index).has_regular_file())
+      served_file_indexes.push_back(file_index);
     return served_files->OpenFile(file_index);
   };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());

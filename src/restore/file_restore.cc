@@ -84,8 +84,7 @@ absl::StatusOr<UniqueFd> CreateSignalFd(uint64_t mask) {
                       "signalfd");
 }
 
-// O_PATH fails all I/O with EBADF. Unlike a regular file, a socket cannot be reopened through
-// procfs, and no program takes its st_size for the number of bytes that a read would return.
+// For st_size 0. O_PATH fails all I/O with EBADF, and a socket cannot be reopened through procfs.
 absl::StatusOr<UniqueFd> CreateRevokedFile() {
   FF_ASSIGN_OR_RETURN(const UniqueFd placeholder,
                       CheckCreated(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -300,6 +299,7 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
     case OpenFile::kEpollSet:
       return CheckCreated(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
     default:
+      if (file.revoked_size_bytes() > 0) return host_files_.open_served_file(file_index);
       return CreateEndpoint(file.endpoint());
   }
 }

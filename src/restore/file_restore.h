@@ -15,7 +15,7 @@ struct HostFiles {
   int stderr_fd = -1;
   int connection_fd = -1;
   PageSource* pages = nullptr;  // For memory files.
-  // Opens descriptor.open_files(file_index), a regular file that this host lacks.
+  // Opens descriptor.open_files(file_index), a regular file that this host lacks or a revoked one.
   std::function<absl::StatusOr<UniqueFd>(int file_index)> open_served_file;
   ReopenedFiles* reopened_files = nullptr;
 };

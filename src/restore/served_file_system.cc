@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <set>
 
 #include "files/view/fetch_pool.h"
 #include "files/view/fuse_server.h"
@@ -30,6 +31,10 @@ class ServedFileSystem::Server {
         on_read_failure_(std::move(on_read_failure)) {
     for (fuse_ino_t inode = kFirstInode; const proto::OpenFile& file : descriptor.open_files()) {
       if (file.has_regular_file()) files_[inode] = file.regular_file();
+      if (file.revoked_size_bytes() > 0) {
+        files_[inode].mutable_contents()->set_size_bytes(file.revoked_size_bytes());
+        revoked_inodes_.insert(inode);
+      }
       ++inode;
     }
   }
@@ -47,6 +52,8 @@ class ServedFileSystem::Server {
   }
 
   FuseServer& GetFuseServer() const { return *fuse_server_; }
+
+  bool IsRevoked(fuse_ino_t inode) const { return revoked_inodes_.contains(inode); }
 
   bool DeleteMissingDirectory() const {
     const auto result = std::make_shared<std::promise<int>>();
@@ -68,7 +75,8 @@ class ServedFileSystem::Server {
       .st_ino = inode, .st_nlink = 1, .st_mode = S_IFDIR | 0500, .st_uid = uid_
     };
     if (const auto file = files_.find(inode); file != files_.end()) {
-      attributes.st_mode = S_IFREG | 0400;
+      // A socket cannot be reopened through procfs, and a nested fork revokes it too.
+      attributes.st_mode = (IsRevoked(inode) ? S_IFSOCK : S_IFREG) | 0400;
       attributes.st_size = static_cast<off_t>(file->second.contents().size_bytes());
       attributes.st_blocks = (attributes.st_size + 511) / 512;
       attributes.st_mtim = ToTimespec(file->second.modification_time_ns());
@@ -138,6 +146,7 @@ class ServedFileSystem::Server {
 
   uid_t uid_;
   std::map<fuse_ino_t, proto::OpenFile::RegularFile> files_;
+  std::set<fuse_ino_t> revoked_inodes_;  // These files have only a size.
   std::shared_ptr<PageSource> pages_;
   std::function<void(const absl::Status&)> on_read_failure_;
   bool has_read_failed_ = false;  // Used only by the pool's thread.
@@ -168,7 +177,8 @@ absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
 FuseServer& ServedFileSystem::GetServer() const { return server_->GetFuseServer(); }
 
 absl::StatusOr<UniqueFd> ServedFileSystem::OpenFile(int file_index) const {
-  UniqueFd file(openat(mount_.Get(), absl::StrCat(file_index).c_str(), O_RDONLY | O_CLOEXEC));
+  const int flags = server_->IsRevoked(kFirstInode + file_index) ? O_PATH : O_RDONLY;
+  UniqueFd file(openat(mount_.Get(), absl::StrCat(file_index).c_str(), flags | O_CLOEXEC));
   if (!file.IsValid()) return MakeErrnoError("opening served file %d failed", file_index);
   return file;
 }

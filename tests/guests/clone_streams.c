@@ -46,9 +46,14 @@ int main(int argc, char** argv) {
     EXPECT((argv[1][0] == 'p' ? pipe(fds) : socketpair(AF_UNIX, SOCK_STREAM, 0, fds)) == 0);
     EXPECT(dup2(fds[1], STDOUT_FILENO) >= 0);
   }
+  const bool closes_output = strcmp(argv[1], "closed") == 0;
+  const bool reopens_output = strcmp(argv[1], "reopened") == 0;
+  if (closes_output) EXPECT(close(STDOUT_FILENO) == 0);
+  if (reopens_output) EXPECT(open("/dev/stdout", O_WRONLY) >= 0);
   ff_cluster* cluster = NULL;
   const int id = ff_fork_with_flags(&kOptions, FF_FORK_STDOUT_IS_RESULT, &cluster);
-  if (captures_output && id <= 0) return fprintf(stderr, "%d %s", id, ff_get_last_error()) < 0;
+  if ((captures_output || closes_output || reopens_output) && id <= 0)
+    return fprintf(stderr, "%d %s", id, ff_get_last_error()) < 0;
   if (id < 0) return printf("%d %s", id, ff_get_last_error()) < 0;
   if (id > 0) run_clone(argv[1]);
   char result[16] = "";

@@ -62,3 +62,9 @@ def test_ambiguous_duplicate_is_refused_if_standard_output_is_the_result(shared_
 def test_standard_output_that_the_parent_reads_is_refused_as_the_result(shared_pool, kind):
     output = shared_pool.run_guest("clone_streams", kind).stderr
     assert output.startswith(f"{-errno.ENOTSUP} ") and "other end" in output
+
+
+@pytest.mark.parametrize("mode", ["closed", "reopened"])
+def test_standard_output_that_would_miss_the_result_is_refused(shared_pool, mode):
+    output = shared_pool.run_guest("clone_streams", mode, stdout=subprocess.DEVNULL).stderr
+    assert output.startswith(f"{-errno.ENOTSUP} ") and "standard output" in output

@@ -147,10 +147,18 @@ void DescribeStandardStreams(const GuestFile& file, proto::Descriptor& descripto
     *descriptor.add_open_files() = description;
 }
 
+// A program that sizes the file before it reads must not take it for empty.
+void RevokeFile(const GuestFile& file, OpenFile& description) {
+  description.set_endpoint(OpenFile::REVOKED_FILE);
+  description.set_revoked_size_bytes(file.status.st_size);
+}
+
 absl::Status DetachFile(const GuestFile& file, OpenFile& description) {
   description.set_status_flags(O_RDWR);
   if (S_ISREG(file.status.st_mode) && (file.flags & O_APPEND) != 0) {
     description.set_endpoint(OpenFile::STANDARD_ERROR);
+  } else if (HasContents(file)) {
+    RevokeFile(file, description);
   } else {
     // Every transfer on an empty epoll set fails, and it is never ready, so event loops stay idle.
     description.mutable_epoll_set();
@@ -198,7 +206,7 @@ absl::Status FileCapture::DescribeRegularFile(const GuestFile& file, OpenFile& d
   }
   if (initial_parent_offsets_.has_value() &&
       HasParentMovedOffset(file, *initial_parent_offsets_, current_parent_offsets_)) {
-    description.set_endpoint(OpenFile::REVOKED_FILE);
+    RevokeFile(file, description);
     return absl::OkStatus();
   }
   if (index.has_value()) {
@@ -286,7 +294,7 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   } else if (channel_ends_.contains(&file)) {
     *description.mutable_channel_end() = channel_ends_.at(&file);
   } else if (IsHandleOfLocalObject(file)) {
-    description.set_endpoint(OpenFile::REVOKED_FILE);
+    RevokeFile(file, description);
   } else if (IsDaemonConnection(file)) {
     description.set_endpoint(OpenFile::CLOSED_CONNECTION);
   } else if ((guest_.uid != 0 && IsPrivateProcFile(file)) || IsDeletedDirectory(file) ||
@@ -306,20 +314,43 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
   return absl::OkStatus();
 }
 
+// Each byte that a clone writes to what its parent knew as standard output must reach its result.
+absl::Status FileCapture::CheckResultStream() const {
+  const auto output = std::ranges::find_if(
+      files_, [](const GuestFile& file) { return file.HasNumber(STDOUT_FILENO); });
+  if (output != files_.end() && channel_ends_.contains(&*output)) {
+    return MakeRefusal(
+        "the process has the other end of its standard output, so the clone's output would not "
+        "reach its result; close that end before ff_fork");
+  }
+  if (output == files_.end() || !IsStandardOutput(*output)) {
+    return MakeRefusal(
+        "standard output is not open for writing, so the clone's result would be empty; open "
+        "descriptor 1 before ff_fork");
+  }
+  for (const GuestFile& file : files_) {
+    if (file.IsWritable() && !IsUnreadableInput(file) && file.numbers.back().fd() > STDERR_FILENO &&
+        !IsStandardOutput(file) && file.status.st_dev == output->status.st_dev &&
+        file.status.st_ino == output->status.st_ino) {
+      return MakeRefusal(
+          "%s is the file of standard output, but no duplicate of descriptor 1, so its output "
+          "would "
+          "not reach the result; close it before ff_fork, or use dup(1)",
+          file.GetName());
+    }
+  }
+  return CheckDuplicatesAreUnambiguous(*output);
+}
+
 absl::Status FileCapture::DescribeFiles(proto::Descriptor& descriptor) {
   if (!detaches_shared_state_) {
     FF_ASSIGN_OR_RETURN(channel_ends_, DescribeChannels(files_, descriptor));
   }
+  if (stdout_is_result_) FF_RETURN_IF_ERROR(CheckResultStream());
   for (const GuestFile& file : files_) {
     if (IsStandardOutput(file)) {
-      if (stdout_is_result_) FF_RETURN_IF_ERROR(CheckDuplicatesAreUnambiguous(file));
       DescribeStandardStreams(file, descriptor);
       continue;
-    }
-    if (stdout_is_result_ && file.HasNumber(STDOUT_FILENO) && channel_ends_.contains(&file)) {
-      return MakeRefusal(
-          "the process has the other end of its standard output, so the clone's output would not "
-          "reach its result; close that end before ff_fork");
     }
     OpenFile& description = *descriptor.add_open_files();
     description.mutable_numbers()->Assign(file.numbers.begin(), file.numbers.end());

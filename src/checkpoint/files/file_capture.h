@@ -49,6 +49,7 @@ class FileCapture {
   absl::Status DescribeRegularFile(const GuestFile& file, proto::OpenFile& description);
   absl::Status DescribeEpollSet(const GuestFile& file, proto::OpenFile::EpollSet& set) const;
   bool IsStandardOutput(const GuestFile& file) const;
+  absl::Status CheckResultStream() const;
 
   PeerIdentity guest_;
   int connection_fd_;
