@@ -29,3 +29,9 @@ daemon that was reading a served file for a nested fork exits only once init con
 The kernel still aborts the requests that the server had already read, once the last copy of the server's descriptor closes. The ring cannot hold that one: a killed process waits for such
 a request, and so would never release the ring. A buffered read repeats its request and blocks, but a lookup returns the error. The new case of
 `test_child_ends_before_it_sees_a_failed_read_of_a_served_file`, with 16 readers, also passed on 0.5.0 in both runs, so it has not shown the race.
+
+**The lost source of a task, fixed.** With a stopped init process, which like a killed one sends no signal in time, 3 of 16 children saw the failed read. The daemon now sends `SIGKILL` to
+each process of the namespace itself before it fails a read (the case `source_loss_without_init`).
+
+**What remains open gives no wrong result.** The kernel fails a lookup only once the daemon has died, and every result and task output passes through that daemon.
+`test_clone_that_outlives_its_daemon_cannot_commit` shows the refusal, and that the next attempt's result counts. The clone can write to other systems for an instant, as a clone that is cut off can.

@@ -12,25 +12,29 @@ from ._library import Task, TaskQueueAddress, TaskQueueOptions, TaskRun
 from ._library import check_result, library, wait_interruptibly
 
 MAX_OUTPUT_BYTES = 1 << 30
+_SINGLE_RUN_FLAG = 1 << 26  # From src/protocol/task_protocol.h.
 
 _free_memory = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(("free", ctypes.CDLL(None)))
 
 
 class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
-    """A standalone queue. Its clones end with the `with` block, or with the process."""
+    """A standalone queue whose tasks have one run at a time. Its clones end with the `with` block,
+    or with the process."""
 
     def __init__(self, ordered_window_bytes: int, flags: int = 0) -> None:
         self.address = TaskQueueAddress()
         self.on_wait: Callable[[], None] = lambda: None  # Called while receive_value waits.
         self._handle = ctypes.c_void_p()
         self._task = Task()  # Its buffer is reused.
-        options = TaskQueueOptions(ordered_window_bytes, flags=flags)
+        options = TaskQueueOptions(ordered_window_bytes, flags=flags | _SINGLE_RUN_FLAG)
         check_result(library.ff_open_task_queue(options, self.address, self._handle))
         self._receive_run = partial(
             library.ff_receive_task_run, self._handle, self._task, ctypes.c_size_t(), TaskRun()
         )
 
     def __exit__(self, *exception_info: object) -> None:
+        # If this fails, the queue is lost, which also ends its runs, or belongs to another process.
+        library.ff_end_task_runs(self._handle)
         library.ff_close_cluster(self._handle)
         _free_memory(self._task.data)
 

@@ -33,7 +33,7 @@ def map_items(
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
     The clones inherit `function`, `items` and everything that they refer to. Only the return values
-    are pickled. An item can run more than once. If `function` raises, so does this call, with the
+    are pickled. An item runs again only after a fault. If `function` raises, so does this call, with the
     exception of the first such item. Each process calls `initializer(*initargs)` once, before its
     first item. If that raises, so does this call.
 

@@ -12,7 +12,7 @@ absl::Status ServeOpenTaskQueue(const GuestCall& call, TaskService& tasks) {
   constexpr uint64_t kAllFlags =
       FF_TASK_QUEUE_KEEP_IDLE_CLONES | FF_TASK_QUEUE_INPUT_LIMIT_PER_CLONE |
       task_protocol::kAwaitConfirmationFlag | task_protocol::kResetIfAbandonedFlag |
-      task_protocol::kWaitForStoreFlag;
+      task_protocol::kWaitForStoreFlag | task_protocol::kSingleRunFlag;
   if ((options.flags & ~kAllFlags) != 0) {
     return MakeGuestError(EINVAL, absl::StrFormat("flags=%#x has an unknown bit", options.flags));
   }

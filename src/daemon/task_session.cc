@@ -123,6 +123,10 @@ class ConsumerSession : public TaskSession {
       queue->DeferOutcome();
       return SendStatus(absl::OkStatus());
     }
+    if (call.operation == Operation::kEndRuns) {
+      queue->EndRuns();
+      return SendStatus(absl::OkStatus());
+    }
     if (call.operation != Operation::kCloseTasks) return RejectCall();
     queue->CloseTasks();
     return SendStatus(absl::OkStatus());

@@ -162,6 +162,21 @@ int ReceiveOutput(ff_cluster& cluster, ff_task& task, size_t& capacity, ff_task_
                       static_cast<const char*>(task.data));
 }
 
+// Makes a call that has no argument, and ends the credit.
+int CallAsSubmitter(const char* function_name, ff_cluster* cluster, Operation operation,
+                    const Deadline& deadline = Deadline()) {
+  if (const int error = CheckHandle(function_name, cluster, Role::kConsumer); error != 0)
+    return error;
+  ConsumerSession& session = cluster->tasks.submission;
+  SessionUse use(*cluster, session);
+  if (const int error = use.Acquire(deadline); error != 0) return error;
+  session.credit = {};
+  if (task_protocol::Credit unused_credit; std::exchange(session.is_reply_pending, false)) {
+    use.GetConnection().ReceiveReply(deadline, &unused_credit, sizeof unused_credit);
+  }
+  return use.Exchange({operation}, deadline);
+}
+
 }  // namespace
 
 extern "C" {
@@ -184,22 +199,16 @@ int64_t ff_submit_task_of_class(ff_cluster* cluster, uint16_t task_class, const 
 }
 
 int ff_defer_task_outcome(ff_cluster* cluster) {
-  if (const int error = CheckHandle(__func__, cluster, Role::kConsumer); error != 0) return error;
-  SessionUse use(*cluster, cluster->tasks.submission);
-  const int error = use.Acquire(Deadline());
-  return error != 0 ? error : use.Exchange({Operation::kDeferOutcome}, Deadline());
+  return CallAsSubmitter(__func__, cluster, Operation::kDeferOutcome);
+}
+
+int ff_end_task_runs(ff_cluster* cluster) {
+  constexpr int kTimeoutMs = 10000;  // For a stopped daemon, whose streams have timed out by then.
+  return CallAsSubmitter(__func__, cluster, Operation::kEndRuns, Deadline(kTimeoutMs));
 }
 
 int ff_close_tasks(ff_cluster* cluster) {
-  if (const int error = CheckHandle(__func__, cluster, Role::kConsumer); error != 0) return error;
-  ConsumerSession& session = cluster->tasks.submission;
-  SessionUse use(*cluster, session);
-  if (const int error = use.Acquire(Deadline()); error != 0) return error;
-  session.credit = {};
-  if (task_protocol::Credit unused_credit; std::exchange(session.is_reply_pending, false)) {
-    use.GetConnection().ReceiveReply(Deadline(), &unused_credit, sizeof unused_credit);
-  }
-  return use.Exchange({Operation::kCloseTasks}, Deadline());
+  return CallAsSubmitter(__func__, cluster, Operation::kCloseTasks);
 }
 
 int ff_receive_task_output(ff_cluster* cluster, ff_task* task, int timeout_ms) {

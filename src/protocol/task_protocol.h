@@ -13,6 +13,9 @@ extern "C" int64_t ff_submit_task_of_class(ff_cluster* cluster, uint16_t task_cl
 // After the last output of a queue with kAwaitConfirmationFlag: ends the clones, but leaves the
 // fork running until the confirmation. Not public API.
 extern "C" int ff_defer_task_outcome(ff_cluster* cluster);
+// For a queue with kSingleRunFlag: if tasks remain, ends the queue, and waits until no reachable
+// host runs one. That takes at most 10 s. Not public API.
+extern "C" int ff_end_task_runs(ff_cluster* cluster);
 // Call it before the confirmation. It lets `fork_id` succeed even if the queue's daemon has ended.
 // Not public API.
 extern "C" void ff_set_confirmation_marker(const char* fork_id);
@@ -32,6 +35,9 @@ inline constexpr uint32_t kAwaitConfirmationFlag = 1U << 30;
 inline constexpr uint32_t kResetIfAbandonedFlag = 1U << 29;
 // A queue without clones waits for etcd without a time limit.
 inline constexpr uint32_t kWaitForStoreFlag = 1U << 27;
+// A task has one run at a time, so its side effects need not tolerate a concurrent or aborted
+// repeat. It runs again only after a crash or the end of its worker's stream, which kills that run.
+inline constexpr uint32_t kSingleRunFlag = 1U << 26;
 
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which
@@ -52,6 +58,7 @@ enum class Operation : uint16_t {
   // Reads task_id and timeout_ms. Reply: value is the result of ff_wait_task_redundant.
   kWaitTaskRedundant = 8,
   kDeferOutcome = 20,
+  kEndRuns = 21,
 };
 
 inline constexpr int64_t kNoTask = -1;

@@ -94,7 +94,8 @@ TaskQueue::TaskQueue(const ClusterContext& context, TimelineRecorder& recorder,
       output_store_(std::make_shared<PayloadStore>(
           context.admission, context.data_directory,
           std::max(GetWindowBytes(options, is_standalone), kOutputMemoryBytes))),
-      scheduler_(*this, GetWindowBytes(options, is_standalone)),
+      scheduler_(*this, GetWindowBytes(options, is_standalone),
+                 /*repeats_slow_runs=*/!HasSingleRuns()),
       outputs_(output_store_, /*is_ordered=*/options.ordered_window_bytes != 0),
       retains_workers_(is_standalone) {}
 
@@ -190,6 +191,16 @@ void TaskQueue::DeferOutcome() {
   changed_.NotifyAll();
 }
 
+void TaskQueue::EndRuns() {
+  const absl::MutexLock lock(&mutex_);
+  if (inputs_.empty()) return;
+  SetEndReason(MakeGuestError(EINVAL, "the task queue is closed"));
+  UpdateWorkers();
+  changed_.WaitUntil(
+      mutex_, Clock::now() + kRunExitTimeout,
+      [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return exiting_worker_ids_.empty(); });
+}
+
 absl::StatusOr<OutputBatch> TaskQueue::TakeOutputs(const WaitLimit& limit) {
   const absl::MutexLock lock(&mutex_);
   FF_RETURN_IF_ERROR(WaitForProgress(limit, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
@@ -257,6 +268,7 @@ void TaskQueue::ServeWorker(const WorkerHello& hello, TaskStream& stream) {
 
   const absl::MutexLock lock(&mutex_);
   if (workers_.contains(worker_id)) RemoveWorker(worker_id);
+  exiting_worker_ids_.erase(worker_id);
   UpdateWorkers();
   changed_.NotifyAll();
 }
@@ -378,6 +390,7 @@ void TaskQueue::DismissWorker(WorkerId worker_id, bool has_succeeded) {
   TaskStream& stream = workers_.at(worker_id).stream;
   stream.SendFrame({.type = FrameType::kEnd, .value = has_succeeded ? 1 : 0});
   stream.FinishSending();
+  if (scheduler_.HasRuns(worker_id)) exiting_worker_ids_.insert(worker_id);
   RemoveWorker(worker_id);
 }
 
@@ -402,9 +415,10 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
 }
 
 void TaskQueue::StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) {
+  const int64_t bits =
+      (is_exclusive ? kExclusiveRunBit : 0) | (HasSingleRuns() ? kSingleRunBit : 0);
   workers_.at(worker_id).stream.SendFrame(
-      {.type = FrameType::kTask, .task_id = task_id, .value = is_exclusive ? 1 : 0},
-      inputs_.at(task_id));
+      {.type = FrameType::kTask, .task_id = task_id, .value = bits}, inputs_.at(task_id));
 }
 
 void TaskQueue::CancelRun(WorkerId worker_id, uint64_t task_id) {

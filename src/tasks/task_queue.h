@@ -33,6 +33,8 @@ class TaskQueue : private TaskScheduler::Listener {
   void CloseTasks();
   // Serves ff_defer_task_outcome.
   void DeferOutcome();
+  // Serves ff_end_task_runs.
+  void EndRuns();
   absl::Status MakeFullDiskError() const;
   PayloadStore& GetInputStore() { return *input_store_; }
 
@@ -96,6 +98,7 @@ class TaskQueue : private TaskScheduler::Listener {
   void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SetEndReason(const absl::Status& reason) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  bool HasSingleRuns() const { return (flags_ & task_protocol::kSingleRunFlag) != 0; }
   bool HasActiveWorker() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   bool HasSeveralStreams(const WorkerHello& clone) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   uint64_t GetInputLimit() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
@@ -133,6 +136,8 @@ class TaskQueue : private TaskScheduler::Listener {
   uint64_t input_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   OutputQueue outputs_ ABSL_GUARDED_BY(mutex_);
   std::map<WorkerId, Worker> workers_ ABSL_GUARDED_BY(mutex_);
+  // Those that were dismissed during a run, until their streams have ended.
+  std::set<WorkerId> exiting_worker_ids_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> fork_ids_ ABSL_GUARDED_BY(mutex_);
   TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);

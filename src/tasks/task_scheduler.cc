@@ -148,7 +148,7 @@ TimePoint TaskScheduler::StartRuns(const OutputBacklog& backlog, TimePoint now) 
     next_selection_time_ = now + kSelectionInterval;
     for (auto& [kind, statistics] : statistics_) statistics.UpdateMedian();
     transfers_.UpdateRates(now);
-    SelectRepeats(backlog, now);
+    if (repeats_slow_runs_) SelectRepeats(backlog, now);
   }
   StartRepeats(urgent_repeats_, now);
   while (!pending_ids_.empty() && HasOutputSpace(GetNextPendingId(), backlog) &&

@@ -71,9 +71,10 @@ class TaskScheduler {
   // With a window, the consumer can be this far behind, plus one output for each slot.
   static constexpr uint64_t kMaxReadyBytes = uint64_t{64} << 20;
 
-  // No new task starts while the backlog has `window_bytes`. 0 means no limit.
-  TaskScheduler(Listener& listener, uint64_t window_bytes)
-      : listener_(listener), window_bytes_(window_bytes) {}
+  // No new task starts while the backlog has `window_bytes`. 0 means no limit. Without
+  // `repeats_slow_runs`, a task starts again only once its run has ended.
+  TaskScheduler(Listener& listener, uint64_t window_bytes, bool repeats_slow_runs = true)
+      : listener_(listener), window_bytes_(window_bytes), repeats_slow_runs_(repeats_slow_runs) {}
 
   // Returns the task's ID.
   uint64_t AddTask(uint64_t input_bytes, TaskClass task_class = {});
@@ -114,6 +115,7 @@ class TaskScheduler {
   // Returns the workers that a contended pool needs more than this job, which are never all.
   std::vector<WorkerId> SelectSurplusWorkers(TimePoint now);
 
+  bool HasRuns(WorkerId worker_id) const { return !workers_.at(worker_id).runs.empty(); }
   bool IsClosed() const { return is_closed_; }
   bool IsUnfinished(uint64_t task_id) const { return tasks_.contains(task_id); }
   size_t GetUnfinishedCount() const { return tasks_.size(); }
@@ -179,6 +181,7 @@ class TaskScheduler {
 
   Listener& listener_;
   const uint64_t window_bytes_;
+  const bool repeats_slow_runs_;
   bool is_closed_ = false;
   bool is_pool_contended_ = false;
   uint64_t next_task_id_ = 0;

@@ -181,10 +181,13 @@ void TaskService::RunQueue(TaskQueue& queue, const std::function<bool()>& is_own
 }
 
 absl::Status TaskService::RecordOutcome(const TaskQueue& queue, const std::string& fork_id) {
-  const bool awaits_completion = queue.AwaitsCompletion();
-  if (!awaits_completion && !queue.IsComplete()) return absl::OkStatus();
-  const auto outcome = awaits_completion ? proto::ForkRecord::TASKS_FINISHED : queue.GetOutcome();
+  if (!queue.AwaitsCompletion() && !queue.IsComplete()) return absl::OkStatus();
   const auto set_outcome = [&](proto::ForkRecord& record) {
+    // The owner can have confirmed and exited while etcd was unreachable. A marker that is created
+    // afterwards would deny that.
+    const bool awaits_completion = queue.AwaitsCompletion();
+    if (!awaits_completion && !queue.IsComplete()) return false;
+    const auto outcome = awaits_completion ? proto::ForkRecord::TASKS_FINISHED : queue.GetOutcome();
     // With stdout_is_result, a failed clone means a missing result.
     if (record.task_outcome() == outcome || record.stdout_is_result()) return false;
     // After a kill, or if another thread has recorded a later outcome.
@@ -267,15 +270,30 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
                weak_attempt = std::weak_ptr(attempt)]() mutable {
     pthread_setname_np(pthread_self(), "ff-task-worker");
     const std::weak_ptr weak_worker = worker;
-    // The clone restarts on another host, which costs an elastic fork no attempt.
-    const auto on_partition = [&] {
+    const auto kill_clone = [&](bool has_queue_ended) {
       const std::shared_ptr<CloneAttempt> current_attempt = weak_attempt.lock();
-      if (current_attempt == nullptr || !is_elastic) return;
-      current_attempt->Kill({.failure_reason = absl::StrCat("cannot reach the task queue on host ",
-                                                            source.host().name()),
-                             .is_preempted = true});
+      if (current_attempt == nullptr) return;
+      if (has_queue_ended) {
+        current_attempt->KillExceptSnapshots({kTaskQueueEndedReason, /*is_retriable=*/false},
+                                             /*is_fork_killed=*/true);
+      } else {
+        // The clone restarts on another host, which costs no attempt.
+        current_attempt->Kill({.failure_reason = absl::StrCat(
+                                   "cannot reach the task queue on host ", source.host().name()),
+                               .is_preempted = true});
+      }
     };
-    std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, on_partition);
+    const auto on_partition = [&] {
+      if (is_elastic) kill_clone(/*has_queue_ended=*/false);
+    };
+    const auto kill_run = [&](bool has_queue_ended) {
+      const std::shared_ptr<CloneAttempt> current_attempt = weak_attempt.lock();
+      kill_clone(has_queue_ended);
+      if (current_attempt != nullptr) {
+        current_attempt->GetProcess().WaitForNamespaceExit(Clock::now() + kRunExitTimeout);
+      }
+    };
+    std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, {on_partition, kill_run});
     if (source.queue_id() == 0) return;
     const auto holds_tasks = [&] {
       const std::shared_ptr<TaskWorker> current_worker = weak_worker.lock();
@@ -285,10 +303,7 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
     std::this_thread::sleep_for(kExitTimeout);
     // A clone that has just finished a redundant run has had no time to exit.
     if (had_tasks && !holds_tasks()) std::this_thread::sleep_for(kExitTimeout);
-    const std::shared_ptr<CloneAttempt> remaining_attempt = weak_attempt.lock();
-    if (remaining_attempt == nullptr || weak_worker.expired()) return;
-    remaining_attempt->KillExceptSnapshots({kTaskQueueEndedReason, /*is_retriable=*/false},
-                                           /*is_fork_killed=*/true);
+    if (!weak_worker.expired()) kill_clone(/*has_queue_ended=*/true);
   }).detach();
   return worker;
 }

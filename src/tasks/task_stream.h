@@ -23,11 +23,18 @@ enum class FrameType : uint32_t {
   kFailure = 4,  // value is a RunFailure. Payload: the reason.
 
   // From the queue.
-  kTask = 5,  // value is 1 for an exclusive run. Payload: the input.
+  kTask = 5,  // value has the bits below. Payload: the input.
   kCancel = 6,
   kEnd = 7,      // value is 1 if the consumer needs no more of this worker, and 0 if it is gone.
   kRefusal = 8,  // The queue belongs to another user.
 };
+
+inline constexpr int64_t kExclusiveRunBit = 1;
+inline constexpr int64_t kSingleRunBit = 2;  // See task_protocol::kSingleRunFlag.
+
+// A worker kills its single runs when their stream ends, and closes it once they have exited, or
+// after this time.
+inline constexpr Duration kRunExitTimeout = 5s;
 
 // Integers are little-endian.
 struct FrameHeader {

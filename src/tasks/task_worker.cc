@@ -34,14 +34,14 @@ TaskWorker::TaskWorker(const ClusterContext& context, const WorkerHello& hello)
                                             kMemoryLimitBytes)) {}
 
 void TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
-                            const std::function<void()>& on_partition) {
+                            const CloneActions& actions) {
   TimePoint last_contact_time = Clock::now();
   TimePoint partition_start_time = TimePoint::max();
   while (true) {
     const auto stream = TaskStream::Connect(context_.channels.GetTlsContext(), host, hello_);
     bool is_queue_lost = false;
     if (stream.ok()) {
-      is_queue_lost = !ServeStream(**stream);
+      is_queue_lost = !ServeStream(**stream, actions);
       last_contact_time = Clock::now();
       partition_start_time = TimePoint::max();
     } else {
@@ -49,7 +49,7 @@ void TaskWorker::ServeQueue(const proto::HostReference& host, int64_t revision,
       const bool are_hosts_up = status == HostStatus::kUp && context_.registry.HasLease();
       partition_start_time =
           are_hosts_up ? std::min(partition_start_time, Clock::now()) : TimePoint::max();
-      if (Clock::now() - kPartitionTimeout > partition_start_time) on_partition();
+      if (Clock::now() - kPartitionTimeout > partition_start_time) actions.on_partition();
       is_queue_lost =
           HasDaemonExited(status) || (status == HostStatus::kLeaseExpired &&
                                       Clock::now() > last_contact_time + kQueueHostTimeout);
@@ -93,7 +93,7 @@ std::optional<absl::Status> TaskWorker::ExplainMissingQueue(const proto::HostRef
       absl::StrFormat("the parent's tasks were lost with flockforkd on host %s", host.name()));
 }
 
-bool TaskWorker::ServeStream(TaskStream& stream) {
+bool TaskWorker::ServeStream(TaskStream& stream, const CloneActions& actions) {
   {
     const absl::MutexLock lock(&mutex_);
     if (has_ended_) return true;
@@ -105,11 +105,20 @@ bool TaskWorker::ServeStream(TaskStream& stream) {
     SendFrame({FrameType::kDemand});
   }
   stream.ExchangeFrames(*this).IgnoreError();
-  const absl::MutexLock lock(&mutex_);
+  absl::ReleasableMutexLock lock(&mutex_);
   stream_ = nullptr;
   changed_.NotifyAll();
   unclaimed_tasks_.clear();
-  return !std::exchange(is_queue_abandoned_, false);
+  const bool is_queue_abandoned = std::exchange(is_queue_abandoned_, false);
+  if (!has_single_runs_ || held_tasks_.empty()) return !is_queue_abandoned;
+
+  // The queue has ended, or starts the task elsewhere. Without has_ended_, a reconnection would
+  // resume the run.
+  const bool has_queue_ended = is_queue_abandoned || has_ended_;
+  EndWork(MakeGuestError(ECANCELED, "this attempt has ended"));
+  lock.Release();
+  actions.kill_run(has_queue_ended);
+  return !is_queue_abandoned;
 }
 
 std::shared_ptr<Payload> TaskWorker::AllocatePayload(const FrameHeader& header) {
@@ -122,7 +131,9 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
   if (has_ended_) return;
   const uint64_t task_id = header.task_id;
   if (header.type == FrameType::kTask && payload->IsStored()) {
-    unclaimed_tasks_.push_back({task_id, std::move(payload), header.value != 0, Clock::now()});
+    has_single_runs_ = (header.value & kSingleRunBit) != 0;
+    unclaimed_tasks_.push_back(
+        {task_id, std::move(payload), (header.value & kExclusiveRunBit) != 0, Clock::now()});
   } else if (header.type == FrameType::kTask) {
     EndWork(MakeNoSpaceError(context_.this_host.name(), "input", task_id, payload->GetSize()));
   } else if (header.type == FrameType::kCancel) {
@@ -134,7 +145,9 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
     }
   } else if (header.type == FrameType::kEnd && header.value == 0) {
     is_queue_abandoned_ = true;
-    stream_->FinishSending();
+    unclaimed_tasks_.clear();
+    // The queue takes the end of the stream for the end of a single run.
+    if (!has_single_runs_ || held_tasks_.empty()) stream_->FinishSending();
   } else if (header.type == FrameType::kEnd) {
     EndWork(absl::OkStatus());
   } else if (header.type == FrameType::kRefusal) {

@@ -23,11 +23,16 @@ class TaskWorker : private TaskStream::Handler {
 
   TaskWorker(const ClusterContext& context, const WorkerHello& hello);
 
+  struct CloneActions {
+    // The queue's host has a lease, and has been unreachable for some seconds.
+    std::function<void()> on_partition;
+    // Kills the clone, which holds a single run without a stream, and waits for its exit.
+    std::function<void(bool has_queue_ended)> kill_run;
+  };
+
   // Connects to the queue on `host`, again after each interruption, until the queue or the clone
   // has ended. `host` was registered at `revision`.
-  // Calls `on_partition` while `host` has a lease and has been unreachable for some seconds.
-  void ServeQueue(const proto::HostReference& host, int64_t revision,
-                  const std::function<void()>& on_partition);
+  void ServeQueue(const proto::HostReference& host, int64_t revision, const CloneActions& actions);
 
   bool HoldsTasks() {
     const absl::MutexLock lock(&mutex_);
@@ -64,7 +69,7 @@ class TaskWorker : private TaskStream::Handler {
   TimePoint RunDueActions() override;
 
   // Returns false if the queue has ended early, or its host does not know it.
-  bool ServeStream(TaskStream& stream);
+  bool ServeStream(TaskStream& stream, const CloneActions& actions);
   // Returns the result of claims without the parent's queue on `host`, or nullopt while that queue
   // may still appear.
   std::optional<absl::Status> ExplainMissingQueue(const proto::HostReference& host,
@@ -94,6 +99,7 @@ class TaskWorker : private TaskStream::Handler {
   // that comes too late, so that a clone which polls rarely gets its tasks.
   Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
   bool has_output_after_last_claim_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_single_runs_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_host_fault_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;

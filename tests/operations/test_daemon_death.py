@@ -6,6 +6,7 @@ FLOCKFORK_KILL_COUNT sets the number of killed daemons for each kind of reader.
 import contextlib
 import math
 import os
+import select
 import signal
 from pathlib import Path
 
@@ -55,14 +56,21 @@ def start_file_reader(pool, state_path, reader):
 
 
 def stop_init_processes(daemon_pid):
-    """Returns their PIDs. A stopped init process cannot end its clone when the daemon dies."""
-    init_pids = []
+    """Returns their pidfds. A stopped init process cannot end its clone when the daemon dies."""
+    init_pidfds = []
     for children_path in Path(f"/proc/{daemon_pid}/task").glob("*/children"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for child_pid in map(int, children_path.read_text().split()):
-                os.kill(child_pid, signal.SIGSTOP)
-                init_pids.append(child_pid)
-    return init_pids
+                pidfd = os.fdopen(os.pidfd_open(child_pid))
+                signal.pidfd_send_signal(pidfd.fileno(), signal.SIGSTOP)
+                init_pidfds.append(pidfd)
+    return init_pidfds
+
+
+def has_exited(pidfd):
+    poller = select.poll()
+    poller.register(pidfd, select.POLLIN)
+    return bool(poller.poll(0))
 
 
 @pytest.mark.parametrize("reader", ["clone", "child"])
@@ -111,7 +119,7 @@ def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, rea
         state_file.write(b"\1")
     wait_until(lambda: "folio_wait_bit_common" in get_wait_channels(state_path, "file_reader"))
     daemon_pids = {row["host"]: row["pid"] for row in pool.read_json("local", "status")}
-    init_pids = stop_init_processes(daemon_pids["host1"])
+    init_pidfds = stop_init_processes(daemon_pids["host1"])
     pool.inject_fault("host1", "kill-daemon")
     pool.inject_fault("host0", "heal")
 
@@ -119,21 +127,22 @@ def test_read_of_a_served_file_blocks_until_init_ends_the_clone(create_pool, rea
     wait_until(lambda: "is fenced" in (pool.directory / "host0" / "log").read_text())
     assert state_path.read_bytes()[1:] == b"r"
     assert get_wait_channels(state_path, "file_reader")
-    for init_pid in init_pids:
-        os.kill(init_pid, signal.SIGCONT)
-    wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in init_pids))
+    for init_pidfd in init_pidfds:
+        signal.pidfd_send_signal(init_pidfd.fileno(), signal.SIGCONT)
+    wait_until(lambda: all(map(has_exited, init_pidfds)))
     assert state_path.read_bytes()[1:] == b"r"
 
 
-@pytest.mark.parametrize("kills_daemon_and_init", [False, True])
-def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(
-    create_pool, kills_daemon_and_init
-):
+@pytest.mark.parametrize("fault", ["source_loss", "source_loss_without_init", "daemon_and_init"])
+def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(create_pool, fault):
+    kills_daemon_and_init = fault == "daemon_and_init"
     settings = {"source_timeout_seconds": 60 if kills_daemon_and_init else 2, "max_clone_count": 16}
     pool = create_pool(2, settings=SETTINGS | settings)
     state_paths = [pool.directory / f"state{index:02}" for index in range(16)]
     for state_path in state_paths:
         start_file_reader(pool, state_path, "child")
+    if fault == "source_loss_without_init":  # As if another kill of the clone had ended init.
+        stop_init_processes(pool.get_daemon_pid("host1"))
     pool.inject_fault("host0", "isolate")
     for state_path in state_paths:
         with state_path.open("r+b") as state_file:
@@ -142,13 +151,34 @@ def test_child_ends_before_it_sees_a_failed_read_of_a_served_file(
         for path in state_paths:
             wait_until(lambda: "folio_wait_bit_common" in get_wait_channels(path, "file_reader"))
         daemon_pid = pool.read_json("local", "status")[1]["pid"]
-        init_pids = stop_init_processes(daemon_pid)
+        init_pidfds = stop_init_processes(daemon_pid)
+        daemon_pidfd = os.fdopen(os.pidfd_open(daemon_pid))
         pool.inject_fault("host1", "kill-daemon")
-        wait_until(lambda: not Path(f"/proc/{daemon_pid}").exists())
-        for init_pid in init_pids:
-            os.kill(init_pid, signal.SIGKILL)
+        wait_until(lambda: has_exited(daemon_pidfd))
+        for init_pidfd in init_pidfds:
+            signal.pidfd_send_signal(init_pidfd.fileno(), signal.SIGKILL)
     wait_until(lambda: not any(get_wait_channels(path, "file_reader") for path in state_paths))
     assert b"".join(path.read_bytes()[1:] for path in state_paths) == b"r" * len(state_paths)
+
+
+def test_clone_that_outlives_its_daemon_cannot_commit(create_pool):
+    """So a read that fails with the daemon's death cannot change a result."""
+    pool = create_pool(2)
+    state_path = pool.directory / "state"
+    state_path.write_bytes(bytes(2))
+    parent = pool.start_guest("late_committer", state_path)
+    wait_until(lambda: state_path.read_bytes()[1:] == b"r")
+    init_pidfds = stop_init_processes(pool.get_daemon_pid("host1"))
+    pool.inject_fault("host1", "kill-daemon")
+    with state_path.open("r+b") as state_file:
+        state_file.write(b"\1")
+    wait_until(lambda: state_path.read_bytes()[1:] != b"r")
+    assert state_path.read_bytes()[1:] == b"e"
+    for init_pidfd in init_pidfds:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(init_pidfd.fileno(), signal.SIGCONT)
+    pool.inject_fault("host1", "restart")
+    assert parent.communicate(timeout=60)[0] == "later attempt\n"
 
 
 def test_blocked_reader_continues_when_the_source_returns(create_pool):

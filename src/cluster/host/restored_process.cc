@@ -19,6 +19,26 @@ namespace {
 constexpr Duration kExitCheckInterval = 20ms;
 constexpr int kMaxKillRounds = 8;
 
+// Returns false if processes appear faster than they are killed. A guest can give any process a
+// snapshot's name, but it also controls the code of a real one.
+bool KillDescendants(pid_t init_pid, ino_t pid_namespace, bool spares_snapshots) {
+  std::set<pid_t> seen_pids = {init_pid};
+  for (int round = 0; round < kMaxKillRounds; ++round) {
+    const size_t seen_count = seen_pids.size();
+    for (const pid_t pid : ListProcessTree(init_pid)) {
+      if (!seen_pids.insert(pid).second) continue;
+      const auto pidfd = OpenPidfd(pid);
+      const auto namespaces = ListPidNamespaces(pid);
+      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, pid_namespace) > 0 &&
+          (!spares_snapshots || ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n")) {
+        KillProcess(pidfd->Get());
+      }
+    }
+    if (round > 0 && seen_pids.size() == seen_count) return true;
+  }
+  return false;
+}
+
 // Returns a /dev/null that never reports a false end of the input. Reads fail because of the access
 // mode 3, and opening /dev/stdin fails because its mount forbids devices. All clones share it,
 // since the release of a mount waits for an RCU grace period.
@@ -110,6 +130,13 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
                         image_->files->GetView().PrepareProcess(
                             image_->descriptor, options.has_private_writes, options.deadline));
   }
+  // No process may see the failed read. An init process that another kill has ended sends its
+  // signals too late for that.
+  const auto on_read_failure =
+      [this, init_pid = process_->GetNamespace().GetInitPid()](const absl::Status& error) {
+        if (on_paging_failure_) on_paging_failure_(error);
+        KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/false);
+      };
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
       .stdout_fd = options.stdout_fd,
@@ -118,7 +145,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .attach_pager = attach_pager,
       .served_files =
           std::make_shared<StoppablePageSource>(image_->generation, read_stop_source_.get_token()),
-      .on_read_failure = options.on_paging_failure,
+      .on_read_failure = on_read_failure,
       .socket_path = options.socket_path,
       .image_mapping = image_mapping,
       .stdin_fd = stdin_fd,
@@ -132,8 +159,8 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   pid_namespace_inode_ = namespaces.front();
   if (image_->files != nullptr) {
     view_registration_ = image_->files->GetView().GetUsers().AddUser(
-        namespaces.front(), [this](const absl::Status& error) {
-          if (on_paging_failure_) on_paging_failure_(error);
+        namespaces.front(), [this, on_read_failure](const absl::Status& error) {
+          on_read_failure(error);
           process_->KillAndWaitForSignals();
         });
   }
@@ -162,24 +189,13 @@ int RestoredProcess::WaitForExit() {
   return guest_exit.wait_status;
 }
 
-// A guest can give any process a snapshot's name, but it also controls the code of a real one.
 void RestoredProcess::KillExceptSnapshots() {
   const pid_t init_pid = process_->GetNamespace().GetInitPid();
-  std::set<pid_t> seen_pids = {init_pid};
-  for (int round = 0; round < kMaxKillRounds; ++round) {
-    const size_t seen_count = seen_pids.size();
-    for (const pid_t pid : ListProcessTree(init_pid)) {
-      if (!seen_pids.insert(pid).second) continue;
-      const auto pidfd = OpenPidfd(pid);
-      const auto namespaces = ListPidNamespaces(pid);
-      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, GetPidNamespace()) > 0 &&
-          ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n") {
-        KillProcess(pidfd->Get());
-      }
-    }
-    if (round > 0 && seen_pids.size() == seen_count) return;
-  }
-  KillNamespace();  // Processes appear faster than they are killed.
+  if (!KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/true)) KillNamespace();
+}
+
+void RestoredProcess::WaitForNamespaceExit(TimePoint deadline) const {
+  WaitForFdEvents(process_->GetNamespace().GetInitPidfd(), POLLIN, deadline);
 }
 
 bool RestoredProcess::PollForExit(TimePoint deadline) const {

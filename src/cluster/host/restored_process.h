@@ -67,6 +67,8 @@ class RestoredProcess {
   void KillAndWaitForSignals() { process_->KillAndWaitForSignals(); }
   // Like KillNamespace, except for the snapshot processes of nested forks.
   void KillExceptSnapshots();
+  // Returns once every process of the namespace has exited, or at `deadline`. Thread-safe.
+  void WaitForNamespaceExit(TimePoint deadline) const;
 
   // Returns the current usage of the namespace. Thread-safe.
   ProcessUsage MeasureUsage();
