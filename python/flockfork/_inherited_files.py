@@ -8,15 +8,18 @@ import contextlib
 import errno
 import gc
 import io
+import os
 import socket
+import stat
 import sys
 import weakref
+from collections import defaultdict
 from types import SimpleNamespace
 from typing import Any
 
 from ._extension_files import ExtensionFiles
 from ._fork_hooks import unfreeze_objects
-from ._instance_search import find_instances, list_subclasses
+from ._instance_search import find_instances, get_loaded_types, list_subclasses, select_instances
 from ._library_buffers import LibraryBuffers, create_write_error, find_cpp_buffers
 from ._library_buffers import is_file_type, is_output_file
 from ._moved_offsets import is_revoked, revoke_file_objects
@@ -40,15 +43,28 @@ def _get_descriptor(file: Any) -> int:
     return -1
 
 
-def _get_loaded_types(names: dict[str, str]) -> tuple[type, ...]:
-    """Maps the names of modules to those of types. Omits the modules that are not imported."""
-    types = (getattr(sys.modules.get(module), name, None) for module, name in names.items())
-    return tuple(entry for entry in types if isinstance(entry, type))
+def _find_shared_readers(buffers: list[Any], raw_files: list[Any]) -> set[int]:
+    """Returns the id of each reader whose file offset another file object may share.
 
-
-def _select_instances(instances: list[Any], *types: type) -> list[Any]:
-    """isinstance would run the code of a proxy."""
-    return [instance for instance in instances if issubclass(type(instance), types)]
+    No one offset can repeat the bytes that several objects have read ahead.
+    """
+    buffers_by_raw_id: dict[int, list[Any]] = defaultdict(list)
+    for buffer in buffers:
+        with _ignore_errors:
+            buffers_by_raw_id[id(buffer.raw)].append(buffer)
+    files_by_offset: dict[tuple[int, int, int], list[Any]] = defaultdict(list)
+    for raw in raw_files:
+        with _ignore_errors:
+            status = os.fstat(raw.fileno())
+            if stat.S_ISREG(status.st_mode):
+                key = status.st_dev, status.st_ino, raw.tell()
+                files_by_offset[key] += buffers_by_raw_id[id(raw)] or [raw]
+    return {
+        id(file)
+        for files in files_by_offset.values()
+        for file in files
+        if len(files) > 1 and not isinstance(file, io.BufferedWriter)
+    }
 
 
 def _find_files(other_types: tuple[type, ...]) -> list[Any]:
@@ -86,19 +102,19 @@ class InheritedFiles:
     """Created in the parent, so that the clones need not fetch every object."""
 
     def __init__(self) -> None:
-        connection_types = _get_loaded_types({"sqlite3": "Connection"})
-        cursor_types = _get_loaded_types({"sqlite3": "Cursor"})
+        connection_types = get_loaded_types({"sqlite3": "Connection", "apsw": "Connection"})
+        cursor_types = get_loaded_types({"sqlite3": "Cursor", "apsw": "Cursor"})
         files = _find_files(connection_types + cursor_types)
 
         def select_open_files(*types: type) -> list[Any]:
-            return [file for file in _select_instances(files, *types) if _get_descriptor(file) >= 0]
+            return [file for file in select_instances(files, *types) if _get_descriptor(file) >= 0]
 
         self._raw_files = select_open_files(io.FileIO)
         self._buffers = select_open_files(*_BUFFER_TYPES)
         self._text_files = select_open_files(io.TextIOWrapper)
-        self._compressors = select_open_files(*_get_loaded_types(_COMPRESSOR_TYPE_NAMES))
+        self._compressors = select_open_files(*get_loaded_types(_COMPRESSOR_TYPE_NAMES))
         self._sqlite_connections = SqliteConnections(
-            _select_instances(files, *connection_types), _select_instances(files, *cursor_types)
+            select_instances(files, *connection_types), select_instances(files, *cursor_types)
         )
         known_ids = set(map(id, (*self._buffers, *self._text_files, sys.stdout, sys.stderr)))
         self._other_outputs = [
@@ -122,9 +138,16 @@ class InheritedFiles:
     def replace_buffers(self) -> None:
         """In a clone."""
         files = (*self._raw_files, *self._buffers, *self._text_files)
-        revoked_files = {id(file): file for file in files if is_revoked(_get_descriptor(file))}
+        revoked_files = {
+            id(file): file
+            for file in files
+            if is_revoked(_get_descriptor(file)) and file.readable()
+        }
+        shared_reader_ids = _find_shared_readers(self._buffers, self._raw_files)
         states = []
         for buffer in self._buffers:
+            if id(buffer) in shared_reader_ids:
+                continue
             with _ignore_errors:
                 # Only a descriptor can repeat the bytes that were read ahead, or refuse the read.
                 has_descriptor = isinstance(buffer.raw, (io.FileIO, socket.SocketIO))
@@ -132,7 +155,7 @@ class InheritedFiles:
                     continue
                 offset = None
                 with _ignore_errors:
-                    if has_descriptor:
+                    if has_descriptor and not isinstance(buffer, io.BufferedWriter):
                         offset = buffer.tell()
                 states.append((buffer, buffer.raw, offset))
                 _reset_buffer(buffer, io.BytesIO())  # Receives the parent's pending text.

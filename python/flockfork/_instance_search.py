@@ -6,6 +6,7 @@ every container again. See journal/calling-thread-forks.md.
 
 import ctypes
 import gc
+import sys
 from collections.abc import Collection
 from functools import partial
 from operator import methodcaller
@@ -27,6 +28,17 @@ def list_subclasses(root: type) -> list[type]:
                 class_ids.add(id(subclass))
                 classes.append(subclass)
     return classes
+
+
+def get_loaded_types(names: dict[str, str]) -> tuple[type, ...]:
+    """Maps the names of modules to those of types. Omits the modules that are not imported."""
+    types = (getattr(sys.modules.get(module), name, None) for module, name in names.items())
+    return tuple(entry for entry in types if isinstance(entry, type))
+
+
+def select_instances(instances: list[Any], *types: type) -> list[Any]:
+    """isinstance would run the code of a proxy."""
+    return [instance for instance in instances if issubclass(type(instance), types)]
 
 
 def find_instances(types: Collection[type]) -> list[Any]:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from ._mappings import MemoryMapping, read_mappings
 from ._moved_offsets import revoke_descriptor
-from ._write_detection import WriterMonitor, protect_dirty_pages
+from ._write_detection import ChangeTimeMonitor, WriterMonitor, protect_dirty_pages
 from .errors import create_error
 
 FileOffsets = dict[tuple[int, int], int]  # By descriptor and inode number.
@@ -25,14 +25,14 @@ _read_residency = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_
 )
 
 
-def _list_descriptors() -> Iterator[tuple[int, os.stat_result, int]]:
+def list_descriptors() -> Iterator[tuple[int, os.stat_result, int]]:
     """Yields each descriptor with its file's status and its flags."""
     for fd in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # That of the listing is closed.
             yield fd, os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
 
 
-def _is_standard_output(fd: int) -> bool:
+def is_standard_output(fd: int) -> bool:
     for standard_fd in (1, 2):
         with contextlib.suppress(OSError):
             if os.path.sameopenfile(fd, standard_fd):
@@ -42,12 +42,12 @@ def _is_standard_output(fd: int) -> bool:
 
 def _is_input_file(fd: int, status: os.stat_result, flags: int) -> bool:
     is_readable = not flags & (os.O_WRONLY | os.O_APPEND | os.O_PATH)
-    return stat.S_ISREG(status.st_mode) and is_readable and not _is_standard_output(fd)
+    return stat.S_ISREG(status.st_mode) and is_readable and not is_standard_output(fd)
 
 
 def read_file_offsets() -> FileOffsets:
     offsets = {}
-    for fd, status, flags in _list_descriptors():
+    for fd, status, flags in list_descriptors():
         with contextlib.suppress(OSError):  # Another thread has closed it.
             if _is_input_file(fd, status, flags):
                 offsets[fd, status.st_ino] = os.lseek(fd, 0, os.SEEK_CUR)
@@ -67,14 +67,14 @@ def unshare_descriptors(kept_fd: int) -> None:
     """In a child: makes its file offsets private, and lets the peers of the parent's pipes and
     sockets see when the parent closes them. Transfers on those fail in a clone in any case, as do
     writes to files, whose locks must end with the parent's descriptors."""
-    descriptors = list(_list_descriptors())
+    descriptors = list(list_descriptors())
     placeholder_fd, _ = os.pipe()
     for fd, status, flags in descriptors:
         if _is_input_file(fd, status, flags):
             with contextlib.suppress(OSError):  # SharedState then detects a changed offset.
                 _reopen_file(fd, fd, flags)
         elif stat.S_IFMT(status.st_mode) in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFREG):
-            if fd != kept_fd and not _is_standard_output(fd) and not flags & os.O_PATH:
+            if fd != kept_fd and not is_standard_output(fd) and not flags & os.O_PATH:
                 is_log = stat.S_ISREG(status.st_mode) and flags & os.O_APPEND
                 os.dup2(2 if is_log else placeholder_fd, fd, os.get_inheritable(fd))
 
@@ -113,13 +113,29 @@ def _is_too_large_to_hash(status: os.stat_result, hashed_devices: set[int]) -> b
     return status.st_dev in hashed_devices and status.st_size > _MAX_HASHED_BYTES
 
 
+def _read_mapped_status(mapping: MemoryMapping) -> os.stat_result | None:
+    """Returns None unless the name of `mapping` leads to its regular file."""
+    with contextlib.suppress(OSError):
+        status = os.stat(mapping.name)
+        if status.st_ino == mapping.inode and stat.S_ISREG(status.st_mode):
+            return status
+    return None
+
+
+def _follow_rename(mapping: MemoryMapping) -> MemoryMapping:
+    if _read_mapped_status(mapping) is not None:
+        return mapping
+    address = mapping.addresses.start
+    return next((entry for entry in read_mappings() if address in entry.addresses), mapping)
+
+
 class SharedState:
     """Records the state that clones can read and that another process can change."""
 
     def __init__(self) -> None:
         self._names_by_fd = {
             entry[0]: f"the file of descriptor {entry[0]}"
-            for entry in _list_descriptors()
+            for entry in list_descriptors()
             if _is_input_file(*entry)
         }
         self._mappings = [
@@ -128,6 +144,12 @@ class SharedState:
             if mapping.name.startswith(b"/") and not mapping.is_semaphore
         ]
         self._writer_monitor = WriterMonitor()
+        self._change_time_monitor = ChangeTimeMonitor()
+        self._mapped_files = [
+            (mapping, status)
+            for mapping in {(entry.name, entry.inode): entry for entry in self._mappings}.values()
+            if (status := _read_mapped_status(mapping)) is not None
+        ]
         self._error: OSError | None = None
         try:
             self._versions = dict(self._read_versions())
@@ -181,6 +203,7 @@ class SharedState:
         self, path: bytes, status: os.stat_result, hashed_devices: set[int]
     ) -> object:
         digest = hashlib.sha256()
+        is_rewritten = self._change_time_monitor.is_rewritten(path, status)
         if _is_too_large_to_hash(status, hashed_devices):
             self._writer_monitor.check_no_writer(path)
         else:
@@ -190,7 +213,7 @@ class SharedState:
                         digest.update(chunk)
                 else:
                     protect_dirty_pages(file.fileno())
-        return status.st_size, status.st_mtime_ns, digest.digest()
+        return status.st_size, status.st_mtime_ns, digest.digest(), is_rewritten
 
     def _read_descriptor_version(self, fd: int, hashed_devices: set[int]) -> tuple[str, object]:
         version = self._read_file_version(b"/proc/self/fd/%d" % fd, os.fstat(fd), hashed_devices)
@@ -202,17 +225,19 @@ class SharedState:
             yield self._read_descriptor_version(fd, tmpfs_devices)
         code_paths = {mapping.name for mapping in self._mappings if b"x" in mapping.permissions}
         monitored_files = set()
-        for path, inode in {(mapping.name, mapping.inode) for mapping in self._mappings}:
-            try:
-                status = os.stat(path)
-            except OSError:  # A mapping keeps the bytes of a file that is removed or replaced.
+        for first_mapping, first_status in self._mapped_files:
+            path = first_mapping.name
+            name = f"the file {os.fsdecode(path)}"
+            mapping = _follow_rename(first_mapping)
+            if (status := _read_mapped_status(mapping)) is None:
+                # A mapping keeps the bytes that its file had when it was removed or replaced.
+                if self._change_time_monitor.may_be_written(first_status):
+                    yield name, None
                 continue
-            if status.st_ino == inode and stat.S_ISREG(status.st_mode):
-                devices = set() if path in code_paths else tmpfs_devices
-                version = self._read_file_version(path, status, devices)
-                yield f"the file {os.fsdecode(path)}", version
-                if _is_too_large_to_hash(status, devices):
-                    monitored_files.add((path, inode))
+            devices = set() if path in code_paths else tmpfs_devices
+            yield name, self._read_file_version(mapping.name, status, devices)
+            if _is_too_large_to_hash(status, devices):
+                monitored_files.add((path, status.st_ino))
         shared_mappings = [
             mapping
             for mapping in filter(_is_shared_memory, self._mappings)

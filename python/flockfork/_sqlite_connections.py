@@ -1,4 +1,4 @@
-"""The parent's sqlite3 connections to files, which SQLite forbids a forked process to use.
+"""The parent's sqlite3 and APSW connections to files, which SQLite forbids a forked process to use.
 
 A clone marks them as closed. It cannot call sqlite3_close, whose rollback or checkpoint would
 delete the parent's journal. See journal/sqlite-connections.md.
@@ -14,6 +14,8 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
+from ._instance_search import get_loaded_types
+
 _SQLITE_NOTFOUND = 12
 _SQLITE_FCNTL_LOCKSTATE = 1
 _SQLITE_FCNTL_VFSNAME = 12
@@ -26,7 +28,7 @@ _MethodTable = ctypes.c_void_p * 19
 # A C function that ignores its arguments and returns 1, which is SQLITE_ERROR.
 _FAILING_METHOD_ADDRESS = ctypes.cast(ctypes.pythonapi.Py_IsInitialized, ctypes.c_void_p).value
 _FAILING_METHODS = _MethodTable(3, *[_FAILING_METHOD_ADDRESS] * 18)
-_CLOSED_DATABASE_TEXT = "Cannot operate on a closed database."
+_CLOSED_DATABASE_TEXTS = ("Cannot operate on a closed database.", "The connection has been closed")
 _REMEDY_TEXT = (
     "An item cannot use the parent's connection to an SQLite file; connect in the initializer of"
     " flockfork.map or imap."
@@ -37,8 +39,14 @@ def _get_handle(connection: Any) -> ctypes.c_void_p:
     return ctypes.c_void_p.from_address(id(connection) + object.__basicsize__)
 
 
+def _is_of_apsw(connection: Any) -> bool:
+    return issubclass(type(connection), get_loaded_types({"apsw": "Connection"}))
+
+
 def _is_open(connection: Any) -> bool:
     """The handle is already freed while a thread in close() waits for the GIL."""
+    if _is_of_apsw(connection):
+        return bool(_get_handle(connection))
     # Since Python 3.11, close() first drops the statement cache.
     has_cache = functools._lru_cache_wrapper in map(type, gc.get_referents(connection))
     return bool(_get_handle(connection)) and (has_cache or sys.version_info < (3, 11))
@@ -54,7 +62,8 @@ def _call_method(file_address: int, index: int, number: int = 0, pointer: object
 
 def _list_file_addresses(connection: Any) -> Iterator[int]:
     """Yields the sqlite3_file of each named database. Takes no mutex of `connection`."""
-    sqlite = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
+    module = sys.modules["apsw" if _is_of_apsw(connection) else "_sqlite3"]
+    sqlite = ctypes.CDLL(getattr(module, "__file__", None))
     get_filename, get_file = sqlite.sqlite3_db_filename, sqlite.sqlite3_database_file_object
     get_filename.restype = get_file.restype = ctypes.c_void_p
     sqlite.sqlite3_db_name.restype = ctypes.c_char_p
@@ -112,10 +121,12 @@ class SqliteConnections:
             self._has_detached_connection = True
         if self._file_addresses:
             sys.addaudithook(self._close_files_before_connect)
+            if apsw := sys.modules.get("apsw"):  # Its hooks run before a connection takes a lock.
+                apsw.connection_hooks.insert(0, lambda _: self._close_files())
 
     def explain_error(self, error: BaseException) -> None:
         if self._has_detached_connection and error.args and type(text := error.args[0]) is str:
-            if _CLOSED_DATABASE_TEXT in text and _REMEDY_TEXT not in text:
+            if any(entry in text for entry in _CLOSED_DATABASE_TEXTS) and _REMEDY_TEXT not in text:
                 error.args = (f"{text} {_REMEDY_TEXT}", *error.args[1:])
 
     def _retain_statements(self, connection: Any) -> None:
@@ -126,9 +137,12 @@ class SqliteConnections:
                 self._retained_objects += [reference() for reference in referent]
                 referent.clear()
 
-    def _close_files_before_connect(self, event: str, _: object) -> None:
-        """Not earlier, because an absent thread can hold a mutex that xClose needs."""
-        if event == "sqlite3.connect":
-            with self._lock:
-                while self._file_addresses:
-                    _close_file(self._file_addresses.pop())
+    def _close_files_before_connect(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "sqlite3.connect" or (event == "import" and arguments[0] == "apsw"):
+            self._close_files()
+
+    def _close_files(self) -> None:
+        """Not before an item connects, since an absent thread can hold a mutex that xClose needs."""
+        with self._lock:
+            while self._file_addresses:
+                _close_file(self._file_addresses.pop())

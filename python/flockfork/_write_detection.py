@@ -1,16 +1,23 @@
-"""Detects writes through a mapping, which need not set the timestamps of a file."""
+"""Detects writes that leave the size and the modification time of a file unchanged."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
 import signal
 import struct
 import termios
+from collections import defaultdict
 
 _FS_IOC_FIEMAP = 0xC020660B
 # A struct fiemap for the first byte, with FIEMAP_FLAG_SYNC.
 _WRITEBACK_REQUEST = struct.pack("2Q4I", 0, 1, 1, 0, 0, 0)
+_IN_MODIFY = 2
+_IN_ATTRIB = 4
 _IN_CLOSE_WRITE = 8
+_IN_MOVE_SELF = 0x800
+_EVENT_FORMAT = "iI8x"  # A struct inotify_event without a name: its watch and its mask.
+_OVERFLOW_WATCH = -1
 _libc = ctypes.CDLL(None)
 
 
@@ -50,3 +57,38 @@ class WriterMonitor:
             ):
                 name = os.fsdecode(os.path.realpath(path))
                 raise OSError(f"{name} has over 256 MiB on tmpfs, and may have had a writer")
+
+
+class ChangeTimeMonitor:
+    """Tells a rewrite that restores the modification time from a rename, link or chmod.
+
+    Its descriptor stays open until the process exits.
+    """
+
+    def __init__(self) -> None:
+        self._fd = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
+        # The watch, or -1, and the first st_ctime_ns, by device and inode number.
+        self._files: dict[tuple[int, int], tuple[int, int]] = {}
+        self._masks_by_watch: dict[int, int] = defaultdict(int)
+
+    def is_rewritten(self, path: bytes, status: os.stat_result) -> bool:
+        """True if st_ctime has changed since the first call for this file, unless local events that
+        are no writes explain that."""
+        key = status.st_dev, status.st_ino
+        if key not in self._files:
+            watch = _libc.inotify_add_watch(self._fd, path, _IN_MODIFY | _IN_ATTRIB | _IN_MOVE_SELF)
+            self._files[key] = watch, status.st_ctime_ns
+        watch, change_time_ns = self._files[key]
+        if status.st_ctime_ns == change_time_ns:
+            return False
+        return self.may_be_written(status) or self._masks_by_watch[watch] == 0
+
+    def may_be_written(self, status: os.stat_result) -> bool:
+        """Whether a local process may have written the file since the first is_rewritten."""
+        with contextlib.suppress(OSError):  # No event remains.
+            while events := os.read(self._fd, 4096):
+                for watch, mask in struct.iter_unpack(_EVENT_FORMAT, events):
+                    self._masks_by_watch[watch] |= mask
+        watch, _ = self._files.get((status.st_dev, status.st_ino), (-1, 0))
+        masks = self._masks_by_watch
+        return watch < 0 or bool(masks[_OVERFLOW_WATCH] or masks[watch] & _IN_MODIFY)

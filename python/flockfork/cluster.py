@@ -24,6 +24,7 @@ from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, FF_FORK_KEEP_PROCESS_ID
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
+from ._output_files import close_output_files
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
 
@@ -173,9 +174,8 @@ class Cluster:
             check_result(library.ff_commit_result(self.handle, *memory))
 
     def commit_result_file(self, file: IO[bytes]) -> None:
-        """Like commit_result, with the bytes from the position of `file` to its end."""
-        binary_file = getattr(file, "buffer", file)
-        raw = getattr(binary_file, "raw", binary_file)
+        """Like commit_result, with what file.read() would return. Text keeps its encoding."""
+        raw = getattr(file, "raw", file)
         if type(raw) is io.FileIO and (raw is file or file.seekable()):
             file.flush()
             if file.seekable():
@@ -183,10 +183,11 @@ class Cluster:
                 os.lseek(file.fileno(), file.tell(), os.SEEK_SET)
             check_result(library.ff_commit_result_file(self.handle, file.fileno()))
             return
-        # The bytes of any other object, such as a decompressor, are not those of its descriptor.
+        # The bytes of any other object, such as a decompressor or a text file, which reads ahead
+        # and translates newlines, are not those of its descriptor.
         with tempfile.TemporaryFile() as copy:
             source: Any = file
-            if isinstance(source, io.TextIOBase):
+            if isinstance(source.read(0), str):
                 texts = iter(partial(source.read, _SMALL_BUFFER_BYTES), "")
                 copy.writelines(
                     codecs.iterencode(texts, source.encoding or "utf-8", source.errors or "strict")
@@ -365,6 +366,9 @@ def _exit_clone(error: BaseException | None) -> NoReturn:
             traceback.print_exception(error)
         flush_standard_streams()
         if code is None or isinstance(code, int):
+            close_output_files()
             exit_status = code or 0
+    except Exception:
+        traceback.print_exc()
     finally:
         os._exit(exit_status)

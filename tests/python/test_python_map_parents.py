@@ -316,6 +316,44 @@ def test_reads_through_several_buffers_give_the_bytes_of_the_parent(run_script):
     """)
 
 
+@pytest.mark.parametrize("second_fd", ["first.fileno()", "os.dup(first.fileno())"])
+@pytest.mark.parametrize("used_names", ["first,", "second,", "first, second"])
+def test_readers_of_one_descriptor_continue_as_in_the_parent(run_script, second_fd, used_names):
+    run_script(f"""
+        with open("table", "w") as file:
+            file.writelines(f"{{index}}\\n" for index in range(9000))
+        first = open("table", "rb")
+        second = open({second_fd}, "rb", closefd=False)
+        used_files = {used_names}
+        for file in used_files:
+            file.readline()
+        read_rest = lambda _: [file.read() for file in used_files]
+        assert flockfork.map(read_rest, [0], 1, timeout=60) == [read_rest(0)]
+    """)
+
+
+@pytest.mark.parametrize("mode", ["w+b", "wb"])
+def test_detached_file_is_not_taken_for_empty(run_script, mode):
+    run_script(f"""
+        import numpy
+        from pytest import raises
+        file = open("depths", "{mode}")
+        file.truncate(300 << 20)
+        fd = file.fileno()
+        def use_file(_):
+            for call in (
+                lambda: numpy.fromfile(file, "u1", 1), lambda: os.lseek(fd, 0, os.SEEK_END),
+                lambda: os.pread(fd, 1, 0), lambda: open(f"/proc/self/fd/{{fd}}", "rb"),
+            ):
+                with raises(OSError):
+                    call()
+            return os.fstat(fd).st_size
+        def use_file_in_nested_fork(_):
+            return use_file(0), flockfork.map(use_file, [0], 1, timeout=60)[0]
+        assert flockfork.map(use_file_in_nested_fork, [0], 1, timeout=60) == [(300 << 20,) * 2]
+    """)
+
+
 def test_unflushed_text_of_the_parent_is_readable(run_script):
     run_script("""
         file = open("text", "w+")

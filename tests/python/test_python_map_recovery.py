@@ -84,6 +84,46 @@ def test_changed_shared_state_fails_the_job(run_script, setup):
     """)
 
 
+MAPPED_FILE_SETUP = """
+        import ctypes, mmap
+        map_file = ctypes.CDLL(None).mmap
+        map_file.restype = ctypes.c_void_p
+        pathlib.Path("input").write_text("old")
+        file = open("input", "rb")
+        address = map_file(None, ctypes.c_size_t(3), mmap.PROT_READ, mmap.MAP_PRIVATE,
+                           file.fileno(), ctypes.c_long(0))
+        read = lambda: ctypes.string_at(address, 3)
+"""
+
+
+@pytest.mark.parametrize("is_open", [False, True], ids=["mapped", "open"])
+@pytest.mark.parametrize("concealment", [
+    "os.utime('input', ns=(status.st_atime_ns, status.st_mtime_ns))",
+    "os.rename('input', 'renamed')",
+    "os.remove('input')",
+], ids=["restored_time", "rename", "removal"])
+def test_concealed_rewrite_fails_the_job(run_script, is_open, concealment):
+    run_script(MAPPED_FILE_SETUP + f"""
+        if not {is_open}:
+            file.close()
+        def rewrite_file():
+            status = os.stat("input")
+            os.write(os.open("input", os.O_WRONLY), b"new")
+            {concealment}
+        with raises(flockfork.FlockforkError, match="has changed since the call"):
+            map_across_restart(read, rewrite_file)
+    """)
+
+
+@pytest.mark.parametrize("change", [
+    "os.rename('input', 'renamed')", "os.remove('input')", "os.chmod('input', 0o600)"
+], ids=["rename", "removal", "mode"])
+def test_job_forks_again_after_a_change_that_keeps_the_contents(run_script, change):
+    run_script(MAPPED_FILE_SETUP + f"""
+        assert map_across_restart(read, lambda: {change}) == [b"old"] * 2
+    """)
+
+
 def test_remaining_items_read_a_writable_file_as_of_the_call(run_script):
     run_script("""
         import sqlite3
@@ -118,6 +158,7 @@ def test_file_with_a_moved_offset_fails_in_later_forks(run_script, is_mapped):
         def read_record():
             with raises(OSError):
                 os.read(fd, 6)
+            assert os.fstat(fd).st_size == 6
         # The first hook stands for another thread.
         os.register_at_fork(
             after_in_parent=lambda: os.getpid() == parent_pid and os.read(fd, 3),

@@ -219,3 +219,34 @@ def test_threads_of_an_item_commit_beside_the_transaction_of_the_parent(run_scri
             return cache.execute("select count(*) from t").fetchone()[0]
         assert map_items(insert_rows, [0]) == [300]
     """)
+
+
+@pytest.mark.parametrize("parent_connect, item_connect", [
+    ("apsw.Connection", "apsw.Connection"),
+    ("apsw.Connection", "sqlite3.connect"),
+    ("sqlite3.connect", "apsw.Connection"),
+])
+def test_own_connection_reads_current_rows_with_apsw(run_script, parent_connect, item_connect):
+    run_script(f"""
+        import apsw
+        create_database("wal").close()
+        database = {parent_connect}("database")
+        read_setting(database)
+        with start_item(lambda: read_setting({item_connect}("database"))) as values:
+            database.execute("begin")
+            database.execute("update settings set value = 'new'")
+            database.execute("commit")
+        assert list(values) == ["new"]
+    """)
+
+
+def test_inherited_apsw_connection_raises(run_script):
+    run_script("""
+        import apsw
+        create_database().close()
+        database, memory_database = apsw.Connection("database"), apsw.Connection(":memory:")
+        with raises(Exception, match="connect in the initializer"):
+            map_items(lambda _: read_setting(database), [0])
+        assert map_items(lambda _: memory_database.execute("select 1").fetchall(), [0]) == [[(1,)]]
+        assert read_setting(database) == "old"
+    """)

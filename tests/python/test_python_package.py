@@ -99,6 +99,59 @@ def test_result_file_is_committed_from_its_position_and_only_once(run_script):
     """)
 
 
+@pytest.mark.parametrize("row_count", [100, 5000])
+@pytest.mark.parametrize("newline", ["\n", "\r\n"], ids=["lf", "crlf"])
+def test_result_file_has_the_text_after_an_iteration(run_script, tmp_path, row_count, newline):
+    rows = "".join(f"gene{index}\n" for index in range(row_count))
+    (tmp_path / "table").write_text("header\n" + rows, newline=newline)
+    assert rows == run_script(f"""
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                file = open("{tmp_path}/table")
+                next(file)
+                cluster.commit_result_file(file)
+        print(cluster.read_result(1).decode(), end="")
+    """)
+
+
+def test_clone_completes_the_files_that_it_leaves_open(run_script, tmp_path):
+    run_script(f"""
+        import bz2, ctypes, gzip, h5py, lzma, pysam, zipfile
+        os.chdir("{tmp_path}")
+        openers = dict(text=open, gzip=gzip.open, bz2=bz2.open, lzma=lzma.open)
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                files = [opener(name, "at") for name, opener in openers.items()]
+                for file in files:
+                    file.write("rows")
+                archive, table = zipfile.ZipFile("zip", "w"), h5py.File("hdf5", "w")
+                archive.writestr("member", "rows")
+                table["values"] = [1, 2]
+                bam = pysam.AlignmentFile("bam", "wb", text="@SQ\\tSN:a\\tLN:9\\n")
+                record = "r 4 * 0 0 * * 0 0 A I".replace(" ", "\\t")
+                bam.write(pysam.AlignedSegment.fromstring(record, bam.header))
+                libc = ctypes.CDLL(None)
+                libc.fopen.restype = ctypes.c_void_p
+                libc.fputs(b"rows", ctypes.c_void_p(libc.fopen(b"stdio", b"w")))
+        for name, opener in dict(openers, stdio=open).items():
+            assert opener(name, "rt").read() == "rows", name
+        assert zipfile.ZipFile("zip").read("member") == b"rows"
+        assert list(h5py.File("hdf5")["values"]) == [1, 2]
+        assert [read.query_name for read in pysam.AlignmentFile("bam")] == ["r"]
+    """)
+
+
+def test_clone_fails_if_an_open_file_cannot_be_completed(run_script, tmp_path):
+    run_script(f"""
+        import resource
+        with expect_error(flockfork.CloneFailedError), fork(1) as cluster:
+            if cluster.is_clone:
+                file = open("{tmp_path}/output", "w")
+                file.write("rows")
+                resource.setrlimit(resource.RLIMIT_FSIZE, (1, 1))
+    """)
+
+
 def test_result_file_can_be_a_buffered_pipe_or_a_decompressor(run_script):
     run_script("""
         import gzip, subprocess
