@@ -142,7 +142,7 @@ class SqliteConnections:
             self._close_files()
 
     def _close_files(self) -> None:
-        """Not before an item connects, since an absent thread can hold a mutex that xClose needs."""
+        """Not before an item connects, since an absent thread can hold a mutex of xClose."""
         with self._lock:
             while self._file_addresses:
                 _close_file(self._file_addresses.pop())

@@ -33,9 +33,9 @@ def map_items(
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
     The clones inherit `function`, `items` and everything that they refer to. Only the return values
-    are pickled. An item runs again only after a fault. If `function` raises, so does this call, with the
-    exception of the first such item. Each process calls `initializer(*initargs)` once, before its
-    first item. If that raises, so does this call.
+    are pickled. An item runs again only after a fault. If `function` raises, so does this call,
+    with the exception of the first such item. Each process calls `initializer(*initargs)` once,
+    before its first item. If that raises, so does this call.
 
     The job waits up to `queue_timeout` seconds for `min_clone_count` hosts, by default without
     limit and for one, and grows to `clone_count`. With `timeout` and no `queue_timeout`, it starts

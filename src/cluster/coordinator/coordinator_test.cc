@@ -174,7 +174,7 @@ TEST_F(CloneMonitorTest, TakeoverAfterTheEndOfTheTaskQueueLeavesTheExitToTheHost
   io_.ChangeRecord().set_stdout_is_result(true);
   AdvanceTime(30s);
   EXPECT_THAT(io_.release_batch_sizes, IsEmpty());
-  EXPECT_EQ(io_.last_updates["host1"].serialized_record(), io_.state.record.SerializeAsString());
+  EXPECT_THAT(io_.started_operations, testing::Contains("heartbeat host1"));
   EXPECT_FALSE(GetMember(1).has_exited());
 }
 
