@@ -3,6 +3,7 @@
 import ctypes
 import shlex
 import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -186,6 +187,20 @@ def test_merged_file_of_a_program_is_where_a_plain_run_puts_it(site, kraken_job)
     site.run_command("wait", run_detached_map(site, directory, *arguments).stdout.strip())
     assert list(directory.rglob("taxa*")) == [directory / "sample/taxa"]
     assert "taxon2" in (directory / "sample/taxa").read_text()
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_controller_renames_only_shared_log_files(site, own_directory, is_shared):
+    sample = site.create_sample()
+    directory = sample.input_path.parent if is_shared else own_directory
+    for host in (SUBMITTING_HOST, *CLONE_HOSTS):
+        run_on_host(site, host, "touch", directory / "run.log")
+    script = "import sys; print(open(sys.argv[1]).read(), end=''); open('run.log', 'w')"
+    options = (*sample.format_options(), "--clones=1", "--log-file=run.log")
+    result = run_detached_map(site, directory, *options, "--", sys.executable, "-c", script, "{}")
+    site.run_command("wait", result.stdout.strip())
+    for host in CLONE_HOSTS:
+        assert ("run.log.stale" in run_on_host(site, host, "ls", directory).stdout) == is_shared
 
 
 @pytest.mark.parametrize("change", ["replace", "overwrite", "link"])

@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "client/framing.h"
+#include "guest/cluster_handle.h"
+#include "map/job/direct_access.h"
 #include "output/stale_logs.h"
 
 namespace flockfork {
@@ -62,7 +64,13 @@ absl::StatusOr<std::string> RemoteParent::FinishProgram(const SideEffects& effec
   if (effects.log_file_paths.empty()) return "";
   proto::ParentCall call;
   for (const std::string& path : effects.log_file_paths) {
-    call.add_log_file_paths((working_directory_ / path).native());
+    const std::string absolute_path = working_directory_ / path;
+    // The own files of a detached controller's host have nothing to do with its job.
+    if (name_.empty() &&
+        !CheckDetachedOutput(absolute_path, client_, guest::GetLocalSocketPath()).ok()) {
+      continue;
+    }
+    call.add_log_file_paths(absolute_path);
   }
   const auto& paths = call.log_file_paths();
   const auto rename_on_this_host = [&] {
