@@ -139,7 +139,9 @@ absl::Status AdminSession::RunOperation() {
       return SendData(std::as_bytes(std::span(text)));
     }
     case Request::SERVE_PARENT:
-      if (request_.is_new_parent()) FF_RETURN_IF_ERROR(CheckAcceptsNewParent(context_));
+      if (request_.is_new_parent()) {
+        FF_RETURN_IF_ERROR(CheckAcceptsNewParent(context_.etcd, context_.GetHostName()));
+      }
       return RunParentSession(context_, connection_fd_, peer_, request_.parent());
     case Request::LIST_PARENTS:
       return SendParents();

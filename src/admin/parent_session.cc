@@ -8,7 +8,6 @@
 #include "images/parent_directory.h"
 #include "images/parent_service.h"
 #include "proto/admin.pb.h"
-#include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -43,17 +42,6 @@ absl::Status HoldName(const HostContext& context, int connection_fd, ParentConne
 }
 
 }  // namespace
-
-absl::Status CheckAcceptsNewParent(const HostContext& context) {
-  FF_ASSIGN_OR_RETURN(
-      const bool is_draining,
-      HostCatalog(context.etcd).IsDraining(context.GetHostName(), GetEtcdDeadline()));
-  if (!is_draining) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "host %1$s is draining and accepts no new resident parent; run `flockfork serve` on another "
-      "host, or end the drain with `flockfork drain %1$s --cancel`",
-      context.GetHostName()));
-}
 
 absl::Status RunParentSession(const HostContext& context, int connection_fd,
                               const PeerIdentity& peer, proto::ParentStatus parent) {

@@ -6,9 +6,6 @@
 
 namespace flockfork {
 
-// Fails on a draining host, because a resident parent's jobs would prolong the drain.
-absl::Status CheckAcceptsNewParent(const HostContext& context);
-
 // Serves the admin operation SERVE_PARENT: keeps `parent` listed under its name until its
 // connection closes. Returns AlreadyExists if another parent has the name, or takes it while this
 // host is unreachable.

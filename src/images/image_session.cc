@@ -74,6 +74,8 @@ class ImageSession {
       return absl::AbortedError(
           "the program has ended or flockforkd has restarted since the capture; try again");
     }
+    FF_RETURN_IF_ERROR(
+        CheckAcceptsNewParent(context_.forks.GetEtcdClient(), context_.this_host.name()));
     const proto::StoredImageRecord record = MakeImageRecord(*image, call_.store().command());
     FF_RETURN_IF_ERROR(pin_.CreateImage(record));
     reply_.set_image_id(record.image_id());

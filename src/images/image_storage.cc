@@ -9,7 +9,9 @@
 #include "maintenance/host_context.h"
 #include "paging/stored/image_file.h"
 #include "protocol/image_interface.h"
+#include "results/replica_placement.h"
 #include "results/result_service.h"
+#include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -21,6 +23,35 @@ absl::StatusOr<proto::ResultRecord> StorePart(const ClusterContext& context,
   const auto list_preferred_hosts = [] { return std::vector<proto::HostReference>(); };
   return context.results.ReplicateResult(image_id, part_index, /*attempt=*/0, read,
                                          list_preferred_hosts, stop_token);
+}
+
+// A drain that has started before the image was listed has found its host empty, and may have
+// returned. Any later drain waits for the replica.
+absl::Status LeaveDrainingHosts(const ClusterContext& context, const std::string& image_id,
+                                const std::stop_token& stop_token) {
+  EtcdClient& etcd = context.forks.GetEtcdClient();
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry entry,
+                        GetImageCatalog(context).ReadEntry(image_id, GetEtcdDeadline()));
+    const proto::ResultReference file = ListParts(entry.record).at(0);
+    std::string draining_name;
+    for (const std::string& name : file.record().replica_hosts()) {
+      FF_ASSIGN_OR_RETURN(const bool is_draining,
+                          HostCatalog(etcd).IsDraining(name, GetEtcdDeadline()));
+      if (is_draining) draining_name = name;
+    }
+    if (draining_name.empty()) return absl::OkStatus();
+    const absl::StatusOr<std::string> target_name =
+        ReplicaPlacement(etcd, context.results.GetReplicaClient(), stop_token)
+            .CopyToTarget(file, draining_name, ReplicaPlacement::MoveReason::kDrain);
+    if (!target_name.ok()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "an image needs %d hosts that are not draining, but it cannot move from %s: %s",
+          kReplicaCount, draining_name, target_name.status().message()));
+    }
+    const absl::Status status = ReplacePartHost(context, file, draining_name, *target_name);
+    if (!absl::IsAborted(status)) FF_RETURN_IF_ERROR(status);  // The janitor moves it too.
+  }
 }
 
 }  // namespace
@@ -66,7 +97,7 @@ absl::Status StoreImage(const ClusterContext& context, const CapturedImage& imag
   FF_RETURN_IF_ERROR(catalog.UpdateRecord(entry, GetEtcdDeadline()));
   spdlog::info("image_id={} uid={} size_bytes={} stored on {}", image_id, entry.record.owner_uid(),
                file.size_bytes(), absl::StrJoin(file.replica_hosts(), " and "));
-  return absl::OkStatus();
+  return LeaveDrainingHosts(context, image_id, stop_token);
 }
 
 }  // namespace flockfork

@@ -7,6 +7,7 @@
 #include "images/image_session.h"
 #include "proto/parents.grpc.pb.h"
 #include "rpc/status.h"
+#include "store/host_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -36,6 +37,16 @@ absl::StatusOr<proto::ParentStatus> DescribeCurrentImage(const ImageService& ima
 }
 
 }  // namespace
+
+absl::Status CheckAcceptsNewParent(EtcdClient& etcd, const std::string& host_name) {
+  FF_ASSIGN_OR_RETURN(const bool is_draining,
+                      HostCatalog(etcd).IsDraining(host_name, GetEtcdDeadline()));
+  if (!is_draining) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "host %1$s is draining and accepts no new resident parent; run `flockfork serve` on another "
+      "host, or end the drain with `flockfork drain %1$s --cancel`",
+      host_name));
+}
 
 absl::Status MakeNameInUseError(const proto::ParentRecord& holder) {
   return absl::AlreadyExistsError(absl::StrFormat(

@@ -10,6 +10,8 @@
 
 namespace flockfork {
 
+// Fails if `host_name` is draining: it is about to leave, with the parent's process or files.
+absl::Status CheckAcceptsNewParent(EtcdClient& etcd, const std::string& host_name);
 absl::Status MakeNameInUseError(const proto::ParentRecord& holder);
 absl::Status MakeParentNotFoundError(uid_t owner_uid, const std::string& name);
 

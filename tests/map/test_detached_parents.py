@@ -174,6 +174,33 @@ def test_drain_moves_replicas_and_names_attached_parents(create_pool, tmp_path_f
     wait_until(lambda: "host0" not in client.list_replicas(image_id))
 
 
+def test_drained_host_stores_no_replacement_of_a_parent(create_pool, tmp_path):
+    client = DetachedClient(create_pool(3), tmp_path)
+    client.detach_parent(host="host1")
+    client.pool.run_command("drain", "host0")
+    assert "host0 is draining" in read_error(client.start_parent(options=["--detach", "--replace"]))
+    client.check_job("--host=host1")
+
+
+def test_image_leaves_the_hosts_that_were_drained_during_its_upload(create_pool, tmp_path):
+    pool = create_pool(4)
+    client = DetachedClient(pool, tmp_path)
+    for host_name in ("host2", "host3"):
+        pool.run_command("drain", host_name, "--no-wait")
+    pool.set_link("host1", link_mbit=1)
+    script = f"import os; index = os.urandom(8 << 20)\n{SCRIPT}"
+    parent = client.start_parent(command=[sys.executable, "-c", script, "{}"], options=["--detach"])
+    wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 256 << 10)
+    for host_name in ("host2", "host3"):
+        pool.run_command("drain", host_name, "--cancel")
+    for host_name in ("host0", "host1"):
+        pool.run_command("drain", host_name)
+    pool.set_link("host1", link_mbit=1000)
+    assert read_output(parent) == "ready\n"
+    pool.inject_fault("host0,host1", "kill")
+    assert client.list_parents()[0]["replica_count"] == 2
+
+
 def test_lost_image_fails_its_jobs_and_blocks_no_drain(create_pool, tmp_path):
     client = DetachedClient(create_pool(3), tmp_path)
     host_names = list(client.list_replicas(client.detach_parent()))
