@@ -187,10 +187,10 @@ def test_image_leaves_the_hosts_that_were_drained_during_its_upload(create_pool,
     client = DetachedClient(pool, tmp_path)
     for host_name in ("host2", "host3"):
         pool.run_command("drain", host_name, "--no-wait")
-    pool.set_link("host1", link_mbit=1)
-    script = f"import os; index = os.urandom(8 << 20)\n{SCRIPT}"
+    pool.set_link("host1", link_mbit=20)
+    script = f"import os; index = os.urandom(48 << 20)\n{SCRIPT}"
     parent = client.start_parent(command=[sys.executable, "-c", script, "{}"], options=["--detach"])
-    wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 256 << 10)
+    wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 1 << 20)
     for host_name in ("host2", "host3"):
         pool.run_command("drain", host_name, "--cancel")
     for host_name in ("host0", "host1"):

@@ -10,17 +10,17 @@ absl::StatusOr<proto::FileResult> StoredFiles::AnswerQuery(const proto::FileQuer
   }
   FF_ASSIGN_OR_RETURN(proto::FileResult result, ask_origin_(query));
   *result.mutable_answer()->mutable_query() = query;
-  if (AddResult(result)) on_addition_();
+  if (AddResult(result, /*is_stored=*/false)) on_addition_();
   return result;
 }
 
-bool StoredFiles::AddResult(const proto::FileResult& result) {
+bool StoredFiles::AddResult(const proto::FileResult& result, bool is_stored) {
   // A large file must not displace the names and the small files that later tasks need.
   const bool is_large_file =
       result.has_data() && result.answer().query().expected_version().size_bytes() > kMaxBytes / 4;
   const size_t result_bytes = result.ByteSizeLong();
   const absl::MutexLock lock(&mutex_);
-  if (size_bytes_ + result_bytes > (is_large_file ? kMaxBytes / 2 : kMaxBytes) ||
+  if ((!is_stored && size_bytes_ + result_bytes > (is_large_file ? kMaxBytes / 2 : kMaxBytes)) ||
       !results_.try_emplace(result.answer().query().SerializeAsString(), result).second) {
     return false;
   }
@@ -29,7 +29,7 @@ bool StoredFiles::AddResult(const proto::FileResult& result) {
 }
 
 void StoredFiles::AddResults(const proto::FileReply& results) {
-  for (const proto::FileResult& result : results.results()) AddResult(result);
+  for (const proto::FileResult& result : results.results()) AddResult(result, /*is_stored=*/true);
 }
 
 proto::FileReply StoredFiles::ListResults() const {

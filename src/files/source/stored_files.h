@@ -25,12 +25,13 @@ class StoredFiles final : public FileOrigin {
 
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
 
-  // An earlier result of the same query stays.
+  // An earlier result of the same query stays. kMaxBytes does not apply, because the next version
+  // of the image's files must keep what another host has stored.
   void AddResults(const proto::FileReply& results);
   proto::FileReply ListResults() const;
 
  private:
-  bool AddResult(const proto::FileResult& result);
+  bool AddResult(const proto::FileResult& result, bool is_stored);
 
   const QueryFunction ask_origin_;
   const std::function<void()> on_addition_;

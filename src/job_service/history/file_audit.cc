@@ -3,13 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 
+#include "base/random.h"
 #include "job_service/history/job_history.h"
 
 namespace flockfork {
 namespace {
 
 using Files = std::vector<DataDirectory::Entry>;
+
+constexpr Duration kAuditTimeout = 10s;  // The calling thread has other duties.
 
 // Returns one entry for each of `files`. Its revision is 0 if etcd does not list the file.
 absl::StatusOr<std::vector<etcd::KeyValue>> ReadListings(EtcdClient& etcd, const Files& files) {
@@ -75,7 +79,10 @@ absl::Status RecoverQuarantinedFiles(const HostContext& context) {
 
 absl::Status AuditReplicatedFiles(const HostContext& context) {
   FF_RETURN_IF_ERROR(RecoverQuarantinedFiles(context));
-  const Files files = context.data_directory.ListFiles(kJobReplicasId);
+  Files files = context.data_directory.ListFiles(kJobReplicasId);
+  // Files whose hosts do not answer must not use up each audit.
+  std::ranges::shuffle(files, std::minstd_rand(GenerateRandom<uint32_t>()));
+  const TimePoint deadline = Clock::now() + kAuditTimeout;
   FF_ASSIGN_OR_RETURN(const auto entries, ReadListings(context.etcd, files));
   absl::Status status;
   for (size_t index = 0; index < files.size(); ++index) {
@@ -84,8 +91,9 @@ absl::Status AuditReplicatedFiles(const HostContext& context) {
     const std::string& name = files[index].name;
     status.Update(context.data_directory.DeleteFileIf(
         kJobReplicasId, name, [&] { return ReconcileUnlistedReplica(context, name); }));
-    // Each further call could take its whole timeout, and this thread has other duties.
-    if (absl::IsDeadlineExceeded(status)) break;
+    if (Clock::now() >= deadline) {
+      return absl::DeadlineExceededError("the next audit continues with the unlisted replicas");
+    }
   }
   return status;
 }
