@@ -1,0 +1,24 @@
+# A restore of etcd lost the history, images and stored files that had changed since the backup
+
+Found by a tester of the operator's tools (a model).
+
+**Symptom.** A segment that had moved, or lost one job to `remove`, had no copy afterwards. An image whose hosts had been drained
+was lost beside two intact replicas. If a task had read a further file, no version of the image's added files remained.
+
+**Cause.** The audits took the lack of a listing for a deletion, and never listed a surviving copy. A removal wrote a new segment
+and deleted the one that the backup lists, and so did each new version of the added files.
+
+**Fix.** See [one set of rules](../replica-rules.md). Segments get tombstones, are quarantined without one, and never change: a
+removal adds the job's ID to the segment's record. That also ends a race in which one of two concurrent removals read a deleted
+segment as empty. A version of the added files that is larger than the listed one, or whose listed one is lost, is merged into it.
+A host that has reached the limit of 64 MiB now keeps all files of another host's version, which a tester had suspected it to
+drop.
+
+**Attempts.** The first merge also ran when the listed hosts were registered but not yet listening, as after a restart of all
+daemons. It now needs a host that is down or lacks the file.
+
+**Cost.** A removed job's bytes stay in files of root until the segment expires, and its ID takes about 25 bytes of etcd. Hosts
+that launch one image at the same time can each add 64 MiB to it.
+
+**Test.** `test_restore_after_all_files_have_moved_and_changed`, `test_restore_from_a_newer_backup_returns_quarantined_files`,
+`AuditDeletesOnlyCredentialsAndSegmentsWithATombstone`, `ConcurrentRemovalsSkipNoJobAndChangeNoFile` and `StoredFilesTest`.
