@@ -18,6 +18,7 @@ from ._item_failure import ItemFailure
 from ._library import TaskQueueAddress, library
 from ._map_fork import ForkRequest, WaitReporter
 from ._map_worker import Worker
+from ._openmp_locks import OpenMpLocks
 from ._retained_process import RetainedProcess
 from ._tasks import TaskQueue
 from .cluster import Cluster, flush_standard_streams
@@ -51,7 +52,9 @@ class MapJob:
         self._request = request
         self._remaining_indices = range(len(items))
         flush_standard_streams()
-        self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
+        self._worker = Worker(
+            function, items, initialize, InheritedFiles(), CloneOutput(), OpenMpLocks()
+        )
         self._start_time_ns = time.time_ns()
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None
@@ -63,7 +66,7 @@ class MapJob:
             queue = resources.enter_context(TaskQueue(ordered_window_bytes))
             resources.callback(self._close_cluster)
             self._fork_clones(queue.address)
-            self._worker.files.release_files()
+            self._worker.release_parent_state()
             yield from self._exchange_tasks(queue, WaitReporter(self._describe_wait))
 
     def run_with_recovery(self) -> _Batches:
@@ -99,7 +102,7 @@ class MapJob:
         try:
             self._fork_clones(address, partial(process.start_process, self._close_cluster))
         finally:
-            self._worker.files.release_files()
+            self._worker.release_parent_state()
         with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
             process.call_method("_copy_writable_files")
 
