@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian 12 packages that are missing, and for the tests conda-forge's Apptainer and MinIO.
+# Installs the Debian 12 packages that are missing, and for the tests some of conda-forge's.
 #
 # Usage: scripts/install-dependencies.sh [--no-test-tools]
 #
@@ -25,7 +25,8 @@ test_packages=(
   glusterfs-client glusterfs-server python3-boto3 python3-fusepy
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
-  curl git isal lz4 man-db zstd
+  cutadapt libbsd-dev libgcrypt20-dev libsodium-dev seqkit
+  curl git isal jq lz4 man-db zstd
 )
 
 case "${1-}" in
@@ -50,19 +51,21 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# Installs the program $1, which Debian 12 lacks, from version $3 of conda-forge's package $2.
-install_conda_program() {
-  local prefix=/usr/local/lib/flockfork-$1 micromamba_path
-  if [[ -x $prefix/bin/$1 ]] && compgen -G "$prefix/conda-meta/$2-$3-*.json" >/dev/null; then
-    return
-  fi
+# Installs the conda-forge packages NAME=VERSION[=BUILD] of the other arguments, which Debian 12 lacks,
+# in /usr/local/lib/flockfork-$1.
+install_conda_packages() {
+  local prefix=/usr/local/lib/flockfork-$1 is_complete=true package micromamba_path
+  for package in "${@:2}"; do
+    compgen -G "$prefix/conda-meta/${package//=/-}*.json" >/dev/null || is_complete=false
+  done
+  if $is_complete; then return; fi
   if ! micromamba_path=$(command -v micromamba); then
-    echo "$0: the tests need $2 $3 from conda-forge; put micromamba in PATH" >&2
+    echo "$0: the tests need ${*:2} from conda-forge; put micromamba in PATH" >&2
     exit 1
   fi
   # --quiet would also suppress the errors.
   run_as_root "$micromamba_path" create --yes --prefix "$prefix" \
-    --override-channels --channel conda-forge "$2==$3" >/dev/null
+    --override-channels --channel conda-forge "${@:2}" >/dev/null
 }
 
 install_debian_packages() {
@@ -103,6 +106,8 @@ install_debian_packages() {
 
 install_debian_packages
 if [[ ${1-} != --no-test-tools ]]; then
-  install_conda_program apptainer apptainer 1.4.5
-  install_conda_program minio minio-server 2025.01.20.14.49.07
+  install_conda_packages apptainer apptainer=1.4.5
+  install_conda_packages minio minio-server=2025.01.20.14.49.07
+  install_conda_packages python python=3.12 'libopenblas=0.3.34=openmp*' llvm-openmp=23.1.3 \
+    polars=1.44.2 scikit-learn=1.9.1
 fi

@@ -44,7 +44,8 @@ def compute_cpu_shares(samples: CpuSamples, start: float, end: float) -> dict[st
     """Returns the percentage of each state that has one, between two times of the job."""
     first, last = (min(samples, key=lambda row: abs(row[0] - limit))[1] for limit in (start, end))
     ticks = [after - before for before, after in zip(first, last)]
-    shares = {name: round(100 * count / (sum(ticks) or 1)) for name, count in zip(CPU_STATES, ticks)}
+    total = sum(ticks) or 1
+    shares = {name: round(100 * count / total) for name, count in zip(CPU_STATES, ticks)}
     return {name: share for name, share in shares.items() if share > 0}
 
 
@@ -89,7 +90,7 @@ def summarize_job(report: dict[str, Any], html: str, samples: CpuSamples) -> dic
         ),
     }
     limits = [0.0, *(times[1] for times in phases.values())]
-    last_task = max(report["slices"], key=lambda task: task["commit_seconds"])
+    last_task = max(report["slices"], key=lambda task: float(task["commit_seconds"]))
     seconds = [task["execution_seconds"] for task in report["slices"]]
     return {
         "job_seconds": elapsed["end"],
