@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 from local_pool import wait_until
@@ -144,6 +145,27 @@ def test_removed_member_with_an_empty_disk_waits_until_the_operator_adds_it(crea
     advice = pool.read_daemon_log("store2").partition("`etcdctl member ")[2].partition("`")[0]
     wait_until(lambda: change_members(3, *advice.split()))
     assert read_key(pool, "store2") == "confirmed"
+
+
+def test_documented_backup_fails_on_a_member_that_is_cut_off(create_pool, tmp_path):
+    pool = create_pool(1)
+    manual = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    command = re.search(r"(?s)cd /etc/flockfork &&.*?/var/backups/flockfork.db", manual)[0]
+    address = next(row for row in pool.read_json("local", "status") if row["host"] == "store0")
+    command = command.replace("ADDRESS", address["address"]).replace("/var/backups", str(tmp_path))
+    command = command.replace("/etc/flockfork", str(pool.directory / "store0"))
+
+    def run_backup():
+        arguments = ("local", "exec", "store0", "--", "sh", "-c", command)
+        return pool.run_command(*arguments, check=False).returncode == 0
+
+    pool.inject_fault("store0", "isolate")
+    put = ("put", "key", "confirmed", "--command-timeout=2s")
+    wait_until(lambda: pool.run_etcdctl("store1", *put, check=False))
+    assert not run_backup() and not (tmp_path / "flockfork.db").exists()
+    pool.inject_fault("store0", "heal")
+    wait_until(run_backup)
+    assert b"confirmed" in (tmp_path / "flockfork.db").read_bytes()
 
 
 def test_restore_marks_the_replicas_whose_commit_it_may_have_lost(create_pool, tmp_path):
