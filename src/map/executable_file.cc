@@ -68,4 +68,6 @@ bool BypassesShim(const std::string& path) {
   return linkage.is_static || linkage.is_go;
 }
 
+bool IsGoProgram(const std::string& path) { return ReadLinkage(path).is_go; }
+
 }  // namespace flockfork

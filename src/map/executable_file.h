@@ -15,4 +15,6 @@ std::string FindExecutable(const char* file, bool searches_path);
 // system calls without libc.
 bool BypassesShim(const std::string& path);
 
+bool IsGoProgram(const std::string& path);
+
 }  // namespace flockfork

@@ -236,10 +236,19 @@ print(text, end="")"""
     assert job.read_output_lines() == job.run_standalone()
 
 
-@pytest.mark.parametrize("statement", ["open('index/data')", "os.system('cat index/data >&2')"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "open('index/data')",
+        "os.system('cat index/data >&2')",
+        "os.system('echo index/data | busybox xargs cat >&2')",
+        "os.system('env -i cat index/data >&2')",
+        "os.system('index/data')",
+    ],
+)
 def test_shared_file_that_tasks_open_must_not_change(shared_pool, tmp_path, statement):
     job = create_job(tmp_path, statement)
-    script = "mkdir old new; echo >old/data; echo new >new/data; ln -s old index"
+    script = "mkdir old new; echo >old/data; echo : >new/data; chmod +x */data; ln -s old index"
     subprocess.run(script, shell=True, cwd=tmp_path, check=True)
     arguments = ("--clones=1", "--input=-", "--output=-", "--fork-timeout-ms=60000")
     process = shared_pool.start_command("map", *arguments, "--", *job.command, cwd=tmp_path)

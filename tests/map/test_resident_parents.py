@@ -159,6 +159,8 @@ def test_job_is_refused_after_a_link_to_a_directory_has_changed(client, script):
         'env -i cat model >/dev/null; exec "$@"',
         'LD_PRELOAD=$LD_PRELOAD:./model exec "$@"',
         'busybox cat model >/dev/null; exec "$@"',
+        'echo model | busybox xargs cat >/dev/null; exec "$@"',
+        """busybox sh -c 'cat mod?l >/dev/null; "$@"; true' sh "$@" """,
         """busybox sh -c 'cat model >/dev/null; "$@"; true' sh "$@" """,
     ],
 )
@@ -168,6 +170,40 @@ def test_file_that_is_read_without_the_shim_counts(client, script):
     assert read_output(client.start_job()) == EXPECTED_OUTPUT
     subprocess.run("cp model new; mv new model", shell=True, cwd=client.directory, check=True)
     assert "/model has changed" in read_error(client.start_job())
+
+
+@pytest.mark.parametrize("name", ["python", "library"])
+def test_job_is_refused_after_a_link_to_its_release_has_changed(client, name):
+    for release in ("first", "second"):
+        (client.directory / release).mkdir()
+        shutil.copy(sys.executable, client.directory / release / "python")
+        shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", client.directory / release / "library")
+    (client.directory / "current").symlink_to("first")
+    load_statement = f"import ctypes; ctypes.CDLL('{client.directory}/current/library')"
+    library_user = [sys.executable, "-c", load_statement + SCRIPT, "{}"]
+    command = ["current/python", *PROGRAM[1:]] if name == "python" else library_user
+    client.start_ready_parent(command=command)
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    subprocess.run(["ln", "-sfn", "second", client.directory / "current"], check=True)
+    assert f"current/{name} has changed" in read_error(client.start_job())
+
+
+def test_job_is_refused_after_its_program_was_replaced_during_the_load(client):
+    shutil.copy(sys.executable, client.directory / "python")
+    setup = "import os, time; os.mkdir('loading')\nwhile os.path.isdir('loading'): time.sleep(0.1)"
+    client.start_parent(command=["./python", "-c", setup + SCRIPT, "{}"])
+    wait_until((client.directory / "loading").exists)
+    script = "cp python next; mv next python; rmdir loading"
+    subprocess.run(script, shell=True, cwd=client.directory, check=True)
+    assert "python has changed" in read_error(client.start_job())
+
+
+def test_file_that_is_opened_for_reading_and_appending_counts(client):
+    script = SCRIPT.replace('"index") as file:', '"index", "a+") as file:\n    file.seek(0)')
+    client.start_ready_parent(command=[sys.executable, "-c", script, "{}"])
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    (client.directory / "index").write_text("two")
+    assert "/index has changed" in read_error(client.start_job())
 
 
 def test_job_is_refused_after_the_source_of_a_bind_mount_is_replaced(client):
@@ -261,7 +297,10 @@ def test_job_does_not_fork_a_later_parent_of_the_same_name(create_pool, tmp_path
     assert "two" not in stdout
 
 
-def test_queued_job_forks_an_equal_parent_after_the_loss_of_its_own(create_pool, tmp_path):
+@pytest.mark.parametrize("is_equal", [True, False])
+def test_queued_job_forks_an_equal_parent_after_the_loss_of_its_own(
+    create_pool, tmp_path, is_equal
+):
     client = Client(create_pool(4), tmp_path)
     client.start_ready_parent()
     for host_name in ("host2", "host3"):
@@ -269,9 +308,14 @@ def test_queued_job_forks_an_equal_parent_after_the_loss_of_its_own(create_pool,
     job = client.start_job("--host=host1", "--clone-hosts=host2,host3")
     wait_until(lambda: client.pool.read_json("forks"))
     client.pool.inject_fault("host0", "kill")
+    if not is_equal:
+        (tmp_path / "index").write_text("two")  # It keeps its size.
     client.start_ready_parent(host="host1")
     client.pool.run_command("drain", "host2", "--cancel")
-    assert read_output(job) == EXPECTED_OUTPUT
+    if is_equal:
+        assert read_output(job) == EXPECTED_OUTPUT
+    else:
+        assert "resident parent" in read_error(job)
 
 
 def test_jobs_do_not_pause_the_parent(client):

@@ -122,7 +122,11 @@ absl::Status LoadedFiles::CheckFilesAreUnchanged() const {
 std::string LoadedFiles::DescribeFiles() const {
   std::string text;
   for (const auto& [path, file] : files_) {
-    if (!file.is_temporary) absl::StrAppend(&text, path, " ", file.version.size_bytes, "\n");
+    if (file.is_temporary) continue;
+    struct stat status {};
+    stat(LocateFile(path, file.is_in_container).c_str(), &status);
+    absl::StrAppend(&text, path, " ", file.version.size_bytes, " ", ToNanoseconds(status.st_mtim),
+                    "\n");
   }
   return text;
 }

@@ -22,7 +22,8 @@ class LoadedFiles {
   // Thread-safe after FinishLog.
   absl::Status CheckFilesAreUnchanged() const;
 
-  // Returns the paths and sizes of the files, which are equal for copies on another host.
+  // Returns the paths, sizes and modification times of the files, which are equal on a host with
+  // the same packages and exact copies of the others.
   std::string DescribeFiles() const;
 
  private:

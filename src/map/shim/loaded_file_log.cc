@@ -36,11 +36,6 @@ UniqueFd OpenTaskLog() {
   return UniqueFd(TEMP_FAILURE_RETRY(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC)));
 }
 
-const char* GetResidentLogPath() {
-  static const char* const path = std::getenv(kFileLogVariable);
-  return path;
-}
-
 // The program can clear its environment, as `env -i` does.
 [[gnu::constructor]] void SaveResidentLogPath() { GetResidentLogPath(); }
 
@@ -65,6 +60,11 @@ void WaitForNextClockTick(int64_t change_time_ns) {
 }
 
 }  // namespace
+
+const char* GetResidentLogPath() {
+  static const char* const path = std::getenv(kFileLogVariable);
+  return path;
+}
 
 bool HasResidentLog() { return GetResidentLogPath() != nullptr && !FindClonePid().has_value(); }
 
@@ -108,7 +108,7 @@ absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
     return LogFileAccess(FileAccess::kLinkResolution, directory_fd, path);
   }
-  if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_APPEND | O_EXCL)) == 0) {
+  if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_EXCL)) == 0) {
     FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kRead, directory_fd, path));
   }
   if ((flags & O_ACCMODE) == O_RDONLY) return absl::OkStatus();

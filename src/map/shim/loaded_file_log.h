@@ -8,6 +8,8 @@ namespace flockfork {
 
 // Returns whether the process belongs to `flockfork serve`, and to no task.
 bool HasResidentLog();
+// Returns null unless the process descends from a resident parent's command.
+const char* GetResidentLogPath();
 
 // Makes this process, which is that of a task, and its descendants log to the file of `log_fd`.
 void StartTaskLog(int log_fd);

@@ -14,7 +14,6 @@
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
 #include "map/shim/deferred_removals.h"
-#include "map/shim/executed_program.h"
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_files.h"
 #include "map/shim/inherited_heap.h"
@@ -88,6 +87,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
     ReportFailureAndExit(MakeRedirectionError(policy_));
   }
   ExitIfFailed(CheckSandbox());
+  ExitIfFailed(LogLoadedModules(/*is_at_start=*/true));
 }
 
 absl::Status Shim::FetchPolicy(map_protocol::Operation operation) {
@@ -138,18 +138,18 @@ void Shim::InterceptRead(int fd) {
   if (const absl::Status status = ForkProgram(); !status.ok()) ReportFailureAndExit(status);
 }
 
-void Shim::InterceptExecute(const char* file, bool searches_path, char* const* arguments,
-                            char* const* environment) {
+std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches_path,
+                                                 char* const* arguments, char* const* environment) {
   const PrivateHeapScope private_heap;
   // bubblewrap makes the call inside the finished sandbox.
   if (has_input_argument_ && clone_pid_ == 0 &&
       std::string_view(program_invocation_short_name) == "bwrap") {
     ExitIfFailed(CheckShimIsInherited());
   }
-  if (!is_forking_ && HasResidentLog()) {
-    ExitIfFailed(LogExecutedProgram(file, searches_path, arguments, environment,
-                                    config_.inputs[0].argument));
-  }
+  if (is_forking_ || (clone_pid_ == 0 && !HasResidentLog())) return std::nullopt;
+  auto call = LogExecutedProgram(file, searches_path, arguments, environment, config_);
+  ExitIfFailed(call.status());
+  return *std::move(call);
 }
 
 void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path) {
@@ -310,6 +310,7 @@ absl::Status Shim::ForkProgram() {
   if (was_stdout_redirected_at_start_ && IsStdoutRedirected()) return MakeRedirectionError(policy_);
   ReserveStandardDescriptors();  // Otherwise a channel of the worker or a task could get one.
   LoadUnwinder();
+  FF_RETURN_IF_ERROR(LogLoadedModules(/*is_at_start=*/false));
   is_forking_ = true;
   FF_RETURN_IF_ERROR(DetachPlaceholders());
   FF_RETURN_IF_ERROR(RecordSharedSegments());

@@ -9,6 +9,7 @@
 
 #include "flockfork.h"
 #include "map/shim/descriptors.h"
+#include "map/shim/executed_program.h"
 #include "map/shim/runtime/guest_mutex.h"
 #include "map/shim/runtime/readable_memory.h"
 #include "map/shim/runtime/shim_thread.h"
@@ -38,8 +39,8 @@ class Shim {
   bool IsPlaceholder(int fd);
 
   // Called before a program is executed, with the parameters of LogExecutedProgram.
-  void InterceptExecute(const char* file, bool searches_path, char* const* arguments,
-                        char* const* environment);
+  std::optional<TracerCall> InterceptExecute(const char* file, bool searches_path,
+                                             char* const* arguments, char* const* environment);
 
   // Called before an access other than an open.
   void InterceptAccess(FileAccess access, int directory_fd, const char* path);

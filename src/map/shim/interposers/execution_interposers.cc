@@ -29,13 +29,23 @@ Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
 
 namespace {
 
-void InterceptExecute(const char* file, bool searches_path, Strings arguments,
-                      Strings environment) {
-  if (IsReadableString(file) && IsReadableStringArray(arguments) &&
-      IsReadableStringArray(environment)) {
-    CallShim(
-        [=](Shim& shim) { shim.InterceptExecute(file, searches_path, arguments, environment); });
+// Can redirect the parameters to flockfork-trace. They then point into the result.
+std::optional<TracerCall> InterceptExecute(const char*& file, bool searches_path,
+                                           Strings& arguments, Strings& environment) {
+  std::optional<TracerCall> call;
+  if (!IsReadableString(file) || !IsReadableStringArray(arguments) ||
+      !IsReadableStringArray(environment)) {
+    return call;
   }
+  CallShim([&](Shim& shim) {
+    call = shim.InterceptExecute(file, searches_path, arguments, environment);
+  });
+  if (call.has_value()) {
+    file = call->arguments[0];
+    arguments = call->arguments.data();
+    environment = call->environment.data();
+  }
+  return call;
 }
 
 // `list` has the arguments after `name`, a null pointer and, if `has_environment`, the environment.
@@ -81,12 +91,12 @@ int InterposeExecle(const char* path, char* name, ...) {
 }
 
 int InterposeExecve(const char* path, Strings arguments, Strings environment) {
-  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  const auto call = InterceptExecute(path, /*searches_path=*/false, arguments, environment);
   return GetNextDefinition<InterposeExecve>("execve")(path, arguments, environment);
 }
 
 int InterposeExecvpe(const char* file, Strings arguments, Strings environment) {
-  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  const auto call = InterceptExecute(file, /*searches_path=*/true, arguments, environment);
   return GetNextDefinition<InterposeExecvpe>("execvpe")(file, arguments, environment);
 }
 
@@ -100,7 +110,7 @@ int InterposeExecute(const char* file, Strings arguments) {
 
 int InterposeSpawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                    const posix_spawnattr_t* attributes, Strings arguments, Strings environment) {
-  InterceptExecute(path, /*searches_path=*/false, arguments, environment);
+  const auto call = InterceptExecute(path, /*searches_path=*/false, arguments, environment);
   return GetNextDefinition<InterposeSpawn>("posix_spawn")(pid, path, actions, attributes, arguments,
                                                           environment);
 }
@@ -109,7 +119,7 @@ int InterposeSpawnWithSearch(pid_t* pid, const char* file,
                              const posix_spawn_file_actions_t* actions,
                              const posix_spawnattr_t* attributes, Strings arguments,
                              Strings environment) {
-  InterceptExecute(file, /*searches_path=*/true, arguments, environment);
+  const auto call = InterceptExecute(file, /*searches_path=*/true, arguments, environment);
   return GetNextDefinition<InterposeSpawnWithSearch>("posix_spawnp")(pid, file, actions, attributes,
                                                                      arguments, environment);
 }

@@ -2,10 +2,9 @@
 
 #include <dlfcn.h>
 #include <execinfo.h>
-#include <link.h>
 #include <unwind.h>
 
-#include <string>
+#include "map/shim/runtime/shim_directory.h"
 
 namespace flockfork {
 namespace {
@@ -14,14 +13,6 @@ namespace {
 // table which the shim's own unwinder fills on its first use.
 [[gnu::constructor]] void InitializeUnwinder() {
   _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
-}
-
-// The result ends with a slash.
-std::string GetShimDirectory() {
-  dl_find_object object{};
-  if (_dl_find_object(reinterpret_cast<void*>(GetShimDirectory), &object) != 0) return "";
-  const std::string shim_path = object.dlfo_link_map->l_name;
-  return shim_path.substr(0, shim_path.rfind('/') + 1);
 }
 
 }  // namespace

@@ -1,0 +1,142 @@
+#include "map/tracer/traced_call.h"
+
+#include <linux/audit.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
+
+#include "map/executable_file.h"
+#include "map/shim/loaded_file_log.h"
+#include "protocol/map/control_protocol.h"
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kShimSuffix[] = "/libflockfork_map.so";
+
+// One system call, before the kernel executes it.
+class TracedCall {
+ public:
+  explicit TracedCall(pid_t tid) : tid_(tid) {}
+
+  bool NeedsDetachment() const { return needs_detachment_; }
+
+  absl::Status LogCall(uint64_t number, const uint64_t* arguments) {
+    const auto read_path = [&](size_t index) { return ReadPath(AT_FDCWD, arguments[index]); };
+    const auto read_path_at = [&](size_t index) {
+      return ReadPath(static_cast<int>(arguments[index]), arguments[index + 1]);
+    };
+    switch (number) {
+      case SYS_open:
+        return LogOpen(read_path(0), arguments[1]);
+      case SYS_openat:
+        return LogOpen(read_path_at(0), arguments[2]);
+      case SYS_openat2:  // The flags are the first field of struct open_how.
+        return LogOpen(read_path_at(0), ptrace(PTRACE_PEEKDATA, tid_, arguments[2], nullptr));
+      case SYS_execve:
+        return LogExecution(read_path(0));
+      case SYS_execveat:
+        return LogExecution(read_path_at(0));
+      case SYS_rename:
+        FF_RETURN_IF_ERROR(LogChange(read_path(1)));
+        [[fallthrough]];
+      case SYS_creat:
+      case SYS_truncate:
+      case SYS_unlink:
+      case SYS_rmdir:
+        return LogChange(read_path(0));
+      case SYS_renameat:
+      case SYS_renameat2:
+        FF_RETURN_IF_ERROR(LogChange(read_path_at(2)));
+        [[fallthrough]];
+      case SYS_unlinkat:
+        return LogChange(read_path_at(0));
+      case SYS_chdir:
+      case SYS_readlink:
+        return LogAccess(FileAccess::kLinkResolution, read_path(0));
+      case SYS_readlinkat:
+        return LogAccess(FileAccess::kLinkResolution, read_path_at(0));
+      default:
+        return absl::OkStatus();
+    }
+  }
+
+ private:
+  // Returns an empty string if the path means something else in this process.
+  std::string LocatePath(int directory_fd, std::string path) const {
+    if (path.ends_with(kShimSuffix)) return path;
+    std::error_code error;
+    if (path.empty() || !fs::equivalent(GetProcPath(tid_, "ns/mnt"), "/proc/self/ns/mnt", error))
+      return "";
+    if (!path.starts_with('/')) {
+      const std::string name = directory_fd == AT_FDCWD ? "cwd" : absl::StrCat("fd/", directory_fd);
+      const std::string directory = ReadProcLink(tid_, name).value_or("");
+      if (!directory.starts_with('/') || directory.ends_with(" (deleted)")) return "";
+      path = fs::path(directory) / path;
+    }
+    const bool is_device = path.starts_with("/dev/") && !path.starts_with("/dev/shm/");
+    return is_device || path.starts_with("/proc/") || path == "/etc/ld.so.cache" ? "" : path;
+  }
+
+  std::string ReadPath(int directory_fd, uint64_t address) const {
+    std::array<char, PATH_MAX + 1> bytes{};
+    const iovec local{bytes.data(), PATH_MAX};
+    const iovec remote{reinterpret_cast<void*>(address), PATH_MAX};
+    process_vm_readv(tid_, &local, 1, &remote, 1, /*flags=*/0);
+    return LocatePath(directory_fd, bytes.data());
+  }
+
+  fs::path ReadExecutablePath() const { return ReadProcLink(tid_, "exe").value_or(""); }
+
+  static absl::Status LogAccess(FileAccess access, const std::string& path) {
+    return path.empty() ? absl::OkStatus() : LogFileAccess(access, AT_FDCWD, path.c_str());
+  }
+
+  static absl::Status LogChange(const std::string& path) {
+    return LogAccess(FileAccess::kChange, path);
+  }
+
+  absl::Status LogOpen(const std::string& path, uint64_t flags) {
+    if (path.ends_with(kShimSuffix)) {
+      needs_detachment_ = !IsGoProgram(ReadExecutablePath());
+      return absl::OkStatus();
+    }
+    if (path.empty()) return absl::OkStatus();
+    return LogFileOpen(AT_FDCWD, path.c_str(), static_cast<int>(flags));
+  }
+
+  absl::Status LogExecution(const std::string& path) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0) return absl::OkStatus();
+    needs_detachment_ = (status.st_mode & (S_ISUID | S_ISGID)) != 0 ||
+                        getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
+    return LogAccess(FileAccess::kRead, path);
+  }
+
+  const pid_t tid_;
+  bool needs_detachment_ = false;
+};
+
+}  // namespace
+
+bool InspectSystemCall(pid_t tid, const std::string& socket_path) {
+  __ptrace_syscall_info information{};
+  ptrace(PTRACE_GET_SYSCALL_INFO, tid, sizeof information, &information);
+  if (information.op != PTRACE_SYSCALL_INFO_ENTRY || information.arch != AUDIT_ARCH_X86_64)
+    return true;
+  TracedCall call(tid);
+  const absl::Status status = call.LogCall(information.entry.nr, information.entry.args);
+  if (status.ok()) return !call.NeedsDetachment();
+  ptrace(PTRACE_SETOPTIONS, tid, nullptr, intptr_t{PTRACE_O_EXITKILL});
+  map_protocol::ReportFailureAndExit(socket_path, status);
+}
+
+}  // namespace flockfork
