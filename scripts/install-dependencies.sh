@@ -22,7 +22,7 @@ test_packages=(
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
   fastp python3-apsw seqtk
-  glusterfs-client glusterfs-server python3-boto3 python3-fusepy
+  glusterfs-client glusterfs-server python3-boto3 python3-fusepy btrfs-progs
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
   cutadapt libbsd-dev libgcrypt20-dev libsodium-dev seqkit

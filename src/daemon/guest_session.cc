@@ -340,6 +340,9 @@ class GuestSession {
 
   absl::Status ServeCommitResult(LocalMember& member) {
     const auto verify_clone = MakeVerifier(FindCallerAttempt());
+    if (const auto attempt = FindCallerAttempt(); attempt != nullptr && !member.HasCommitted()) {
+      FF_RETURN_IF_ERROR(attempt->VerifyWrittenFiles());
+    }
     return ReplyIfOk(
         member.CommitResult([&](std::span<std::byte> buffer) -> absl::StatusOr<size_t> {
           FF_ASSIGN_OR_RETURN(const size_t size_bytes, connection_.ReceiveResultBytes(buffer));

@@ -1,11 +1,15 @@
 #include "files/disk_space_watch.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/statvfs.h>
 
 #include <atomic>
 #include <map>
 
 #include "base/step_thread.h"
+#include "base/unique_fd.h"
+#include "checkpoint/files/file_writers.h"
 
 namespace flockfork {
 namespace {
@@ -14,6 +18,7 @@ namespace {
 // samples.
 constexpr uint64_t kMarginBytes = uint64_t{64} << 20;
 constexpr uint64_t kMaxMarginDivisor = 16;  // Of the disk's size.
+constexpr off_t kQuotaMarginBytes = off_t{8} << 20;
 constexpr Duration kSampleInterval = 10ms;
 
 std::atomic<uint64_t> full_disk_count = 0;
@@ -66,6 +71,13 @@ void SampleDiskSpace(const std::filesystem::path& path) {
   if (struct statvfs space{}; statvfs(path.c_str(), &space) == 0 && IsFull(space)) {
     ++full_disk_count;
   }
+}
+
+void SampleSubvolumeQuota(int directory_fd) {
+  if (GetFileSystemType(directory_fd) != BTRFS_SUPER_MAGIC) return;
+  const UniqueFd file(openat(directory_fd, ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  const bool has_room = file.IsValid() && fallocate(file.Get(), 0, 0, kQuotaMarginBytes) == 0;
+  if (!has_room && (errno == EDQUOT || errno == ENOSPC)) ++full_disk_count;
 }
 
 std::shared_ptr<void> WatchDiskSpace(const std::filesystem::path& path) {

@@ -13,6 +13,10 @@ uint64_t GetFullDiskCount();
 void SampleDiskSpace(int fd);
 void SampleDiskSpace(const std::filesystem::path& path);
 
+// The same for the quota of a Btrfs subvolume, which statvfs(3) does not show. It briefly allocates
+// space in the directory.
+void SampleSubvolumeQuota(int directory_fd);
+
 // Samples the disk of `path` every few milliseconds, until the result is destroyed.
 std::shared_ptr<void> WatchDiskSpace(const std::filesystem::path& path);
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from containers import GROUP_ID, USER_ID, Site
-from local_pool import Argument, LocalPool, wait_until
+from local_pool import FLOCKFORK_PATH, Argument, LocalPool, wait_until
 
 MEMBER_SCRIPT = Path(__file__).with_name("evaluating_member.py").read_text()
 AS_USER = ["setpriv", f"--reuid={USER_ID}", f"--regid={GROUP_ID}", f"--groups={GROUP_ID + 1}"]
@@ -87,12 +87,16 @@ class EvaluatingFork:
         wait_until(lambda: len(self.inspect_fork()["memory_servers"]) == 2)
 
 
-def assign_boot_ids(pool: LocalPool, host_count: int) -> None:
-    """Restarts each daemon with a boot ID of its own, so that it serves the root directory."""
-    script = """mount -B "$0/boot_id" /proc/sys/kernel/random/boot_id
+def assign_boot_ids(pool: LocalPool, host_count: int, mount_script: str = "") -> None:
+    """Restarts each daemon with a boot ID of its own, so that it serves the root directory.
+
+    `mount_script` runs first in the daemon's mount namespace, with the host's directory in $0.
+    """
+    script = f"""mount -B "$0/boot_id" /proc/sys/kernel/random/boot_id
+        {mount_script}
         exec "$1" --config "$0/flockforkd.toml"
     """
-    daemon_path = pool.flockfork_path.with_name("flockforkd")
+    daemon_path = FLOCKFORK_PATH.with_name("flockforkd")
     hosts = [f"host{index}" for index in range(host_count)]
     for host in hosts:
         directory = pool.directory / host

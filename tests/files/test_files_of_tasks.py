@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from file_views import run_view_pool
+from file_views import assign_boot_ids, run_view_pool
 from local_pool import wait_until
 
 MAP = ["map", "--clones=2", "--fork-timeout-ms=60000", "--input=reads.fa", "--output=-"]
@@ -112,3 +112,19 @@ def test_task_fails_although_its_disk_has_room_again(run_pool, statement):
         program = format_program(statement)
         result = view.run_flockfork(*MAP, *options, "--", *program, "{}", check=False)
         assert result.returncode == 1 and "data_directory has been full" in result.stderr
+
+
+def test_task_that_ignores_the_quota_of_a_subvolume_fails(run_pool):
+    mount_script = """cd "$0"; truncate -s 1G disk; mkfs.btrfs -q disk; mkdir top
+        mount -o loop disk top; btrfs quota enable top; btrfs subvolume create top/data
+        btrfs qgroup limit 40M top/data; mount -B top/data data"""
+    with run_view_pool(run_pool, 2, settings={"min_free_disk_mib": 1}) as view:
+        assign_boot_ids(view.pool, 2, mount_script)
+        view.run_script(SETUP)
+        options = [*OPTIONS, "--clones=1", "--max-attempts=1"]
+        for size_mib, exit_status in [(1, 0), (60, 1)]:
+            program = format_program(f"os.system('head -c {size_mib}M /dev/zero >out')")
+            command = ["map", *MAP[2:], *options, f"--collect-directory={size_mib}", "--", *program]
+            result = view.run_flockfork(*command, "{}", check=False)
+            assert result.returncode == exit_status, result.stderr
+        assert "data_directory has been full" in result.stderr

@@ -93,3 +93,16 @@ def test_random_file_calls_equal_those_of_a_local_child(view, seed):
     clone_lines, child_lines = (text.splitlines() for text in result.stdout.split("\n\n"))
     assert clone_lines == child_lines
     assert {"EACCES", "EEXIST", "ENOENT", "EPERM", "None"} <= set(result.stdout.split())
+
+
+@pytest.mark.parametrize("ending", ["cluster.commit_result(b'')", "os._exit(0)"])
+def test_write_to_a_shared_mount_of_an_unknown_type_fails_the_clone(run_pool, ending):
+    with run_view_pool(run_pool, 2, has_boot_ids=True) as view:
+        with view.start_fork() as fork:
+            script = "touch private $(mktemp); rm $(mktemp -p ../work)"
+            assert fork.evaluate(f"os.system({script!r})") == 0
+            assert fork.evaluate("cluster.commit_result(b'')") is None
+        with view.start_fork(attempts=2) as fork:
+            assert fork.evaluate("os.system('mkdir ../work/new; touch ../work/new/part')") == 0
+            reason = fork.evaluate(ending)["failure"]
+            assert f"{view.shared_directory}/new/part, which would not arrive" in reason

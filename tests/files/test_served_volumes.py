@@ -120,3 +120,55 @@ def test_listing_has_the_order_of_the_parent(view):
     view.run_script("mkdir data; cd data; seq 100 | shuf | xargs touch")
     with view.start_fork() as fork:
         fork.assert_clone_equals_parent("os.listdir('data')")
+
+
+@pytest.mark.parametrize("script", ["rm shards/b", "mv shards/b b", ": >shards/b"])
+@pytest.mark.parametrize("reader", ["cat shards/*", "tar -c --sort=name shards | tar -xO"])
+@pytest.mark.parametrize("other_count", [0, 600])
+def test_listing_lacks_no_file_of_the_fork_instant(view, script, reader, other_count):
+    view.run_script("mkdir shards; for name in a b c; do echo $name >shards/$name; done")
+    view.run_script(f"seq -f shards/.%g {other_count} | xargs -r touch")
+    with view.start_fork() as fork:
+        view.run_script(script)
+        assert fork.evaluate("Path('shards/a').read_text()") == "a\n"
+        result = fork.evaluate(f"subprocess.getoutput({reader!r})")
+    assert result == "a\nb\nc" or "shards/b, or a directory above it" in result["failure"]
+
+
+def test_temporary_files_of_the_parent_stay_absent(view):
+    view.run_script("mkdir -p job/__pycache__; touch job/input job/__pycache__/old.pyc")
+    with view.start_fork() as fork:
+        view.run_script(
+            "cd job; for index in 1 2; do touch lock; rm lock; done; echo >part; mv part output;"
+            "rm -r __pycache__; touch empty"
+        )
+        expression = "sorted(subprocess.getoutput('find job -size -9').split())"
+        assert fork.evaluate(expression) == ["job", "job/empty", "job/input", "job/output"]
+        assert fork.evaluate("os.path.exists('job/lock')") is False
+
+
+@pytest.mark.parametrize(
+    "script, path",
+    [
+        ("mv ref old; mv next ref; touch ref/new", "ref/file"),
+        ("btrfs -q subvolume delete v1; btrfs -q subvolume snapshot v2 v1", "v1/file"),
+    ],
+)
+def test_swap_on_a_btrfs_subvolume_is_noticed(view, script, path):
+    view.run_script("truncate -s 128M disk; mkfs.btrfs -q disk; mkdir home")
+    prefix = format_mount_namespace(
+        "mount -o loop disk home; btrfs -q subvolume create home/@; mount -B home/@ home; (cd home;"
+        "btrfs -q subvolume create v1; btrfs -q subvolume create v2; mkdir ref next kept;"
+        "echo old | tee v1/file ref/file >kept/file; echo new | tee v2/file >next/file) >&2"
+    )
+    with view.start_fork(prefix=prefix) as fork:
+        assert fork.evaluate(f"os.system('cd home; touch kept/new; {script}')", member_id=0) == 0
+        assert fork.evaluate("Path('home/kept/file').read_text()") == "old\n"
+        assert CHANGE_MESSAGE in fork.evaluate(f"Path('home/{path}').read_text()")["failure"]
+
+
+def test_copied_timestamps_of_a_directory_are_no_rename(view):
+    view.run_script("mkdir -p export/data/ref sample server; echo label >export/data/ref/file")
+    with view.start_fork(prefix=format_mount_namespace(f"{MIRROR} export server")) as fork:
+        view.run_script("touch sample/reads; touch -d yesterday sample; cp -a sample/. export/data")
+        assert fork.evaluate("Path('server/data/ref/file').read_text()") == "label\n"

@@ -28,7 +28,6 @@ constexpr std::pair<const char*, uint32_t> kEmptyNamespaces[] = {{"ns/net", CLON
                                                                  {"ns/uts", CLONE_NEWUTS},
                                                                  {"ns/cgroup", CLONE_NEWCGROUP}};
 constexpr int kMaxMountAttemptCount = 8;
-constexpr absl::string_view kWatchedTypes[] = {"btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs"};
 
 // Whether a link in /proc, such as a namespace, leads to the same file for both processes.
 bool IsShared(pid_t pid, pid_t other_pid, absl::string_view link_name) {
@@ -291,11 +290,7 @@ absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_gue
   UniqueFd watched_table(fcntl(mount_table_.Get(), F_DUPFD_CLOEXEC, 0));
   if (!watched_table.IsValid()) return MakeErrnoError("cannot keep the process's mountinfo open");
   roots_->mount_watch = std::make_shared<MountWatch>(std::move(watched_table), guest);
-  for (const auto& [path, mount] : guest.GetMounts()) {
-    if (IsSystemPath(path) || std::ranges::count(kWatchedTypes, mount.file_system_type) == 0)
-      continue;
-    roots_->rename_watch.AddFileSystem(root_fd, "." + path);
-  }
+  roots_->rename_watch.AddFileSystems(root_fd, guest);
   // A mount belongs to one namespace.
   if (GetMountId(root_fd) == GetMountId(AT_FDCWD, "/") || !guest.HasRestriction(daemon, machine)) {
     const std::vector<proto::Mount> mounts = PlanMounts(daemon, daemon);

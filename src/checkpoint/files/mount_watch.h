@@ -16,6 +16,8 @@ class MountWatch {
   MountWatch(UniqueFd mountinfo, const MountTable& mounts)
       : mountinfo_(std::move(mountinfo)), initial_mounts_(mounts), current_mounts_(mounts) {}
 
+  const MountTable& GetInitialMounts() const { return initial_mounts_; }
+
   // `path` is resolved from a descriptor of its ancestor `base_directory`, so the mounts at and
   // above that do not matter.
   absl::StatusOr<bool> HasOtherMount(const std::string& path, const std::string& base_directory);

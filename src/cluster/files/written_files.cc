@@ -70,12 +70,12 @@ class ArchiveWriter {
                                                                          archive_write_free};
 };
 
-bool IsArchived(const PrivateLayers::Entry& entry) {
+}  // namespace
+
+bool IsWrittenFile(const PrivateLayers::Entry& entry) {
   return (S_ISREG(entry.status.st_mode) || S_ISLNK(entry.status.st_mode)) &&
          !IsNonOutputPath(entry.path);
 }
-
-}  // namespace
 
 absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
                                                 const DataDirectory& directory,
@@ -85,7 +85,7 @@ absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
   std::string first_path;
   size_t file_count = 0;
   FF_RETURN_IF_ERROR(layers.VisitEntries([&](const PrivateLayers::Entry& entry) {
-    if (!IsArchived(entry)) return absl::OkStatus();
+    if (!IsWrittenFile(entry)) return absl::OkStatus();
     if (file_count++ == 0) first_path = entry.path;
     return AddContext(writer.AddEntry(entry), absl::CHexEscape(entry.path));
   }));
@@ -102,7 +102,7 @@ absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,
 std::string FindWrittenFile(const PrivateLayers& layers) {
   std::string path;
   const auto stop_at_file = [&path](const PrivateLayers::Entry& entry) {
-    if (!IsArchived(entry)) return absl::OkStatus();
+    if (!IsWrittenFile(entry)) return absl::OkStatus();
     path = entry.path;
     return absl::CancelledError();
   };

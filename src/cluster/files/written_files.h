@@ -8,6 +8,9 @@
 
 namespace flockfork {
 
+// Whether the archive would contain `entry`.
+bool IsWrittenFile(const PrivateLayers::Entry& entry);
+
 // Stores the regular files and symbolic links of `layers` as a tar archive beside the attempt's
 // log, without the caches of runtimes. Returns a line for that log, which is empty without files.
 absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,

@@ -7,6 +7,7 @@
 
 #include "base/pipe.h"
 #include "base/status.h"
+#include "cluster/files/unlisted_shared_mounts.h"
 #include "cluster/files/written_files.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/fork_grant.h"
@@ -259,11 +260,12 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
       !reason.empty()) {
     KillExceptSnapshots({.failure_reason = std::move(reason), .is_task_crash = is_task_crash});
   } else if (!stored_output.valid()) {
-    return {};
+    if (GetMember()->HasCommitted() || VerifyWrittenFiles().ok()) return {};
   } else {
     const auto result = stored_output.get();
     // Descendants can read inherited files and write output after the clone's exit.
     absl::Status status = result.ok() ? process_->VerifyInheritedState() : result.status();
+    if (status.ok()) status = VerifyWrittenFiles();
     if (status.ok()) status = GetMember()->RecordResult(*result, /*is_fresh=*/false);
     if (status.ok()) return {};
     Kill({absl::StrCat("committing standard output failed: ", status.message())});
@@ -316,6 +318,12 @@ void CloneAttempt::RecordOutcome(const AttemptOutcome& outcome, bool has_exited)
 void CloneAttempt::Kill(AttemptOutcome outcome) {
   RecordFailure(std::move(outcome));
   process_->KillNamespace();
+}
+
+absl::Status CloneAttempt::VerifyWrittenFiles() {
+  absl::Status status = CheckWritesToSharedMounts(process_->GetView());
+  if (!status.ok()) Kill({std::string(status.message()), /*is_retriable=*/false});
+  return status;
 }
 
 void CloneAttempt::KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_killed) {

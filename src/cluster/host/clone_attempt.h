@@ -50,6 +50,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // The same, but the snapshots of the clone's running forks stay if it has committed or exited, or
   // if `is_fork_killed`.
   void KillExceptSnapshots(AttemptOutcome outcome, bool is_fork_killed = false);
+  // Precedes a result or a successful exit. Kills the attempt if CheckWritesToSharedMounts fails.
+  absl::Status VerifyWrittenFiles();
 
   // True if the clone has exited, and no descendant can add to the result in its standard output.
   bool HasCompleteOutput() const {

@@ -3,16 +3,19 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
 #include <linux/capability.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
+#include "checkpoint/files/fanotify_group.h"
 #include "checkpoint/files/file_writers.h"
-#include "checkpoint/files/rename_watch.h"
 #include "files/file_lookup.h"
 #include "process/kernel_time.h"
 #include "system/procfs.h"
@@ -71,6 +74,21 @@ void ReadUserAttributes(int directory_fd, const char* name, proto::FileAttribute
     AddExtendedAttribute(std::string(attribute_name),
                          std::string(buffer, std::max<ssize_t>(size_bytes, 0)), attributes);
   }
+}
+
+// Returns 0 for any other file. A snapshot has the timestamps of its source.
+int64_t ReadSubvolumeCreationTime(int directory_fd, const char* name,
+                                  const proto::FileAttributes& attributes) {
+  if (!S_ISDIR(attributes.mode()) || attributes.version().inode() != BTRFS_FIRST_FREE_OBJECTID) {
+    return 0;
+  }
+  const UniqueFd root(openat(directory_fd, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  btrfs_ioctl_get_subvol_info_args subvolume{};
+  if (GetFileSystemType(root.Get()) != BTRFS_SUPER_MAGIC ||
+      ioctl(root.Get(), BTRFS_IOC_GET_SUBVOL_INFO, &subvolume) != 0) {
+    return 0;
+  }
+  return ToNanoseconds(timespec{static_cast<time_t>(subvolume.otime.sec), subvolume.otime.nsec});
 }
 
 // The view of a clone reports a changed file only when it is opened, and an empty file gets no
@@ -152,7 +170,26 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
   if (IsEmptiedInEnclosingView(directory_fd, name.c_str(), attributes)) {
     attributes.set_has_changed(true);
   }
-  return true;
+  // Programs such as tar(1) do not open an empty file, so they would get no error.
+  const proto::InodeVersion& version = attributes.version();
+  errno = ESTALE;
+  return !attributes.has_changed() || !S_ISREG(status.stx_mode) || version.size_bytes() != 0 ||
+         !IsAfterFork(version.modification_time_ns()) || version.birth_time_ns() == 0 ||
+         IsAfterFork(version.birth_time_ns());
+}
+
+std::string FileDescriber::GetChangedDirectoryHandle(int directory_fd) const {
+  struct statx status {};
+  const bool has_changed = ReadFileStatus(directory_fd, "", AT_STATX_DONT_SYNC, status) &&
+                           IsAfterFork(GetNanoseconds(status.stx_ctime));
+  return has_changed ? GetFileHandle(directory_fd, "") : "";
+}
+
+// Some file systems have only whole seconds.
+bool FileDescriber::IsAfterFork(int64_t time_ns) const {
+  const int64_t fork_time_ns = setup_.fork_time_ns();
+  const bool is_rounded = time_ns % kNanosecondsPerSecond == 0;
+  return time_ns >= fork_time_ns - (is_rounded ? fork_time_ns % kNanosecondsPerSecond : 0);
 }
 
 void FileDescriber::DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const {
@@ -216,21 +253,24 @@ void FileDescriber::DescribeAccess(int directory_fd, const char* name,
 void FileDescriber::DescribeChange(int directory_fd, const char* name,
                                    proto::FileAttributes& attributes) const {
   const proto::InodeVersion& version = attributes.version();
-  int64_t fork_time_ns = setup_.fork_time_ns();
-  if (version.change_time_ns() % kNanosecondsPerSecond == 0) {
-    fork_time_ns -= fork_time_ns % kNanosecondsPerSecond;
-  }
-  if (version.change_time_ns() < fork_time_ns) return;
-  // The builder of a file system image chooses its timestamps.
-  const UniqueFd file(openat(directory_fd, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  if (GetFileSystemKind(file.Get()) == FileSystemKind::kImmutable) return;
-  if (!S_ISDIR(attributes.mode()) || version.birth_time_ns() >= fork_time_ns) {
+  if (IsAfterFork(ReadSubvolumeCreationTime(directory_fd, name, attributes))) {
     attributes.set_has_changed(true);
     return;
   }
-  // A change of the entries sets both timestamps, and a rename only one. The daemon knows better
-  // where it watches the file system.
-  attributes.set_has_changed(version.change_time_ns() != version.modification_time_ns());
+  if (!IsAfterFork(version.change_time_ns())) return;
+  // The builder of a file system image chooses its timestamps.
+  const UniqueFd file(openat(directory_fd, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (GetFileSystemKind(file.Get()) == FileSystemKind::kImmutable) return;
+  if (!S_ISDIR(attributes.mode()) || IsAfterFork(version.birth_time_ns())) {
+    attributes.set_has_changed(true);
+    return;
+  }
+  // A change of the entries sets both timestamps. A rename sets only one, and those of the
+  // enclosing directory. The daemon knows better where it watches the file system.
+  struct statx enclosing {};
+  attributes.set_has_changed(version.change_time_ns() != version.modification_time_ns() &&
+                             (!ReadFileStatus(directory_fd, "", AT_STATX_FORCE_SYNC, enclosing) ||
+                              IsAfterFork(GetNanoseconds(enclosing.stx_ctime))));
   attributes.set_handle(GetFileHandle(file.Get(), ""));
 }
 

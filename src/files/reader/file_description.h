@@ -18,10 +18,14 @@ class FileDescriber {
  public:
   explicit FileDescriber(proto::FileReaderSetup setup) : setup_(std::move(setup)) {}
 
-  // An empty `name` stands for `directory_fd` itself. Returns false and sets errno on failure.
+  // An empty `name` stands for `directory_fd` itself. Returns false and sets errno on failure,
+  // which is ESTALE for a file that has been emptied since the fork.
   // Changes the working directory.
   bool DescribeFile(int directory_fd, const std::string& name,
                     proto::FileAttributes& attributes) const;
+
+  // Returns the result of GetFileHandle if the directory's entries have changed since the fork.
+  std::string GetChangedDirectoryHandle(int directory_fd) const;
 
   // Gives `answer` the attributes of `directory_fd` with their ACL, if DescribeFile defers that.
   void DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const;
@@ -30,6 +34,7 @@ class FileDescriber {
   bool NeedsAcl(const proto::FileAttributes& attributes) const;
   bool OverridesModes() const;
   void DescribeAccess(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
+  bool IsAfterFork(int64_t time_ns) const;
   void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
 
   const proto::FileReaderSetup setup_;

@@ -112,6 +112,7 @@ absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
   }
   answer.set_error_number(errno);
   answer.clear_attributes();
+  answer.set_directory_handle(describer_.GetChangedDirectoryHandle(directory.Get()));
   return absl::OkStatus();
 }
 
@@ -167,6 +168,7 @@ absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
         query.path(), kMaxListingBytes >> 20));
   }
 
+  answer.set_directory_handle(describer_.GetChangedDirectoryHandle(directory_fd));
   // autofs and many file servers find names that they do not list.
   answer.set_is_exhaustive(GetFileSystemKind(directory_fd) != FileSystemKind::kOther &&
                            faccessat(directory_fd, ".", X_OK, AT_EACCESS) == 0);

@@ -1,5 +1,7 @@
 #include "files/source/reader_pool.h"
 
+#include <absl/strings/match.h>
+#include <dirent.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -22,6 +24,11 @@ namespace {
 constexpr int kMaxReaderCount = 8;
 constexpr Duration kQueryTimeout = 30s;
 constexpr size_t kMaxResultBytes = size_t{60} << 20;
+
+// Python and the JVM delete their own caches, and work without them.
+bool IsRuntimeCache(const std::string& path) {
+  return absl::StrContains(path, "/__pycache__") || absl::StrContains(path, "/hsperfdata_");
+}
 
 proto::FileReaderSetup DescribeParent(const proto::Descriptor& descriptor) {
   proto::FileReaderSetup setup;
@@ -127,10 +134,46 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
   return *has_other_mount ? MakeChangedFileError(query.path()) : absl::OkStatus();
 }
 
-void ReaderPool::ApplyRenameWatch(proto::FileAttributes& attributes) const {
+// A removed name stays in its listing, without attributes, and its lookup fails the attempt.
+absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
+                                           proto::FileAnswer& answer) const {
+  const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
+  if (handle.empty() || !removal_watch_.has_value() || IsRuntimeCache(query.path())) {
+    return absl::OkStatus();
+  }
+  if (query.kind() == proto::FileQuery::ATTRIBUTES) {
+    const bool was_removed =
+        answer.error_number() == ENOENT &&
+        removal_watch_->WasRemoved(handle, std::filesystem::path(query.path()).filename());
+    return was_removed ? MakeChangedFileError(query.path()) : absl::OkStatus();
+  }
+  auto& entries = *answer.mutable_entries();
+  const int listed_count = entries.size();
+  for (std::string& name : removal_watch_->ListRemovedNames(handle)) {
+    if (IsRuntimeCache("/" + name) ||
+        std::ranges::binary_search(entries.begin(), entries.begin() + listed_count, name, {},
+                                   &proto::FileAnswer::Entry::name)) {
+      continue;
+    }
+    proto::FileAnswer::Entry& entry = *entries.Add();
+    entry.set_name(std::move(name));
+    entry.set_type(DT_UNKNOWN);
+    entry.set_inode(UINT32_MAX);  // readdir(3) skips the inode number 0.
+    entry.set_listing_index(entries.size() - 1);
+  }
+  std::sort(entries.pointer_begin(), entries.pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
+  return absl::OkStatus();
+}
+
+void ReaderPool::ApplyRenameWatch(const std::string& path,
+                                  proto::FileAttributes& attributes) const {
   if (attributes.handle().empty()) return;
-  const std::optional<bool> was_renamed =
-      roots_->rename_watch.WasRenamed(attributes.version().device(), attributes.handle());
+  std::optional<bool> was_renamed;
+  if (roots_->mount_watch != nullptr) {
+    was_renamed = roots_->rename_watch.WasRenamed(
+        roots_->mount_watch->GetInitialMounts().FindMount(path), attributes.handle());
+  }
   if (was_renamed.has_value() && (*was_renamed || !roots_->is_backdated)) {
     attributes.set_has_changed(*was_renamed);
   }
@@ -143,13 +186,20 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
     result.mutable_answer()->set_digest(GetOperatingSystemDigest());
     return result;
   }
+  absl::call_once(removal_watch_flag_, [this] {
+    if (roots_->mount_watch == nullptr) return;
+    removal_watch_.emplace(roots_->directories.at("/").Get(),
+                           roots_->mount_watch->GetInitialMounts());
+  });
   FF_ASSIGN_OR_RETURN(result, CallReader(query));
   FF_RETURN_IF_ERROR(CheckMount(query));
   proto::FileAnswer& answer = *result.mutable_answer();
   if (result.has_data()) answer.set_digest(ComputeDigest(result.data()));
-  if (answer.has_attributes()) ApplyRenameWatch(*answer.mutable_attributes());
+  FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));
+  if (answer.has_attributes()) ApplyRenameWatch(query.path(), *answer.mutable_attributes());
   for (proto::FileAnswer::Entry& entry : *answer.mutable_entries()) {
-    if (entry.has_attributes()) ApplyRenameWatch(*entry.mutable_attributes());
+    if (!entry.has_attributes()) continue;
+    ApplyRenameWatch(JoinPath(query.path(), entry.name()), *entry.mutable_attributes());
   }
   return result;
 }

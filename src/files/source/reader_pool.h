@@ -1,12 +1,16 @@
 #pragma once
 
+#include <absl/base/call_once.h>
+
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/condition_variable.h"
 #include "base/status.h"
 #include "checkpoint/files/file_roots.h"
 #include "files/source/file_origin.h"
+#include "files/source/removal_watch.h"
 
 namespace flockfork {
 
@@ -26,12 +30,16 @@ class ReaderPool final : public FileOrigin {
   absl::StatusOr<std::unique_ptr<Reader>> AcquireReader();
   absl::StatusOr<proto::FileResult> CallReader(const proto::FileQuery& query);
   absl::Status CheckMount(const proto::FileQuery& query) const;
-  void ApplyRenameWatch(proto::FileAttributes& attributes) const;
+  void ApplyRenameWatch(const std::string& path, proto::FileAttributes& attributes) const;
+  absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   // A null `reader` has ended.
   void ReleaseReader(std::unique_ptr<Reader> reader);
 
   const std::shared_ptr<const FileRoots> roots_;
   proto::FileReaderSetup setup_;
+  // From the first query on, so that a fork without served mounts costs no events.
+  absl::once_flag removal_watch_flag_;
+  std::optional<RemovalWatch> removal_watch_;
 
   absl::Mutex mutex_;
   ConditionVariable reader_released_;

@@ -65,6 +65,14 @@ bool FileView::HasServedMounts(const proto::Descriptor& descriptor) const {
          NeedsFileSystem(descriptor, PlanView(descriptor, *host_mounts, CreatePolicy()));
 }
 
+// This host's packages can be upgraded between two tasks.
+ViewPlan FileView::CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts) {
+  policy_->has_same_operating_system = !host_.serves_all_mounts &&
+                                       !operating_system_digest_.empty() &&
+                                       operating_system_digest_ == GetOperatingSystemDigest();
+  return PlanView(descriptor, host_mounts, *policy_);
+}
+
 absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
   client_.CopyAnswerLog(std::min(deadline, Clock::now() + kStartupLogTimeout)).IgnoreError();
   const auto fetch_answer =
@@ -85,8 +93,7 @@ absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(file_system_,
                       ViewFileSystem::Start(client_, users_, *host_.read_history, std::move(root)));
 
-  policy_->has_same_operating_system = !host_.serves_all_mounts && !system->digest().empty() &&
-                                       system->digest() == GetOperatingSystemDigest();
+  operating_system_digest_ = system->digest();
   const auto find_answer =
       [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
     if (const proto::FileAnswer* const answer = client_.GetAnswers().FindAnswer(query))
@@ -107,15 +114,16 @@ absl::StatusOr<std::shared_ptr<ProcessView>> FileView::PrepareProcess(
   FF_ASSIGN_OR_RETURN(const MountTable host_mounts, ReadHostMounts());
   auto view = std::make_shared<ProcessView>(
       host_.layer_directory / absl::StrFormat("layers-%016x", GenerateRandom<uint64_t>()));
+  view->serves_all_mounts = host_.serves_all_mounts;
   const absl::MutexLock lock(&mutex_);
   if (!policy_.has_value()) policy_ = CreatePolicy();
   policy_->has_private_writes = has_private_writes;
-  view->plan = PlanView(descriptor, host_mounts, *policy_);
+  view->plan = CreatePlan(descriptor, host_mounts);
   if (!view->plan.empty()) view->disk_space_watch = WatchDiskSpace(host_.layer_directory);
   if (!NeedsFileSystem(descriptor, view->plan)) return view;
   if (file_system_ == nullptr) {
     FF_RETURN_IF_ERROR(FetchStartupAnswers(deadline));
-    view->plan = PlanView(descriptor, host_mounts, *policy_);
+    view->plan = CreatePlan(descriptor, host_mounts);
   }
   view->server = &file_system_->GetServer();
   FF_ASSIGN_OR_RETURN(view->served_mount, view->server->CreateMount());

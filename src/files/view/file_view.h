@@ -43,6 +43,8 @@ class FileView {
 
  private:
   ViewPolicy CreatePolicy() const;
+  ViewPlan CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status FetchStartupAnswers(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ViewHost& host_;
@@ -51,6 +53,7 @@ class FileView {
 
   absl::Mutex mutex_;
   std::optional<ViewPolicy> policy_ ABSL_GUARDED_BY(mutex_);
+  std::string operating_system_digest_ ABSL_GUARDED_BY(mutex_);  // The parent's.
   std::unique_ptr<ViewFileSystem> file_system_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -54,8 +54,11 @@ absl::Status PrivateLayers::CheckDiskSpace() const {
   for (const Layer& layer : layers_) {
     const int fd = layer.upper_directory.Get();
     SampleDiskSpace(fd);
-    if (GetFullDiskCount() == initial_full_count_) continue;
-    if (const auto names = ListDirectory(fd, /*max_count=*/1); !names.ok() || !names->empty()) {
+    if (const auto names = ListDirectory(fd, /*max_count=*/1); names.ok() && names->empty()) {
+      continue;
+    }
+    SampleSubvolumeQuota(fd);
+    if (GetFullDiskCount() != initial_full_count_) {
       return absl::ResourceExhaustedError(
           "the host's data_directory has been full, so the process's files can be incomplete");
     }

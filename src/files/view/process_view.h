@@ -20,8 +20,9 @@ struct ProcessView {
   }
 
   ViewPlan plan;
-  UniqueFd served_mount;         // A detached mount of the ViewFileSystem.
-  FuseServer* server = nullptr;  // Of that mount.
+  bool serves_all_mounts = false;  // As in ViewPolicy.
+  UniqueFd served_mount;           // A detached mount of the ViewFileSystem.
+  FuseServer* server = nullptr;    // Of that mount.
   PrivateLayers layers;
   std::shared_ptr<void> disk_space_watch;  // Of the disk of `layers`.
 };

@@ -19,6 +19,14 @@ absl::Status MakeModifiedFileError() {
   return absl::FailedPreconditionError("the file was modified while flockfork map was reading it");
 }
 
+CheckedFileReader::CheckedFileReader(int fd, uint64_t size_bytes)
+    : fd_(fd), size_bytes_(size_bytes) {
+  // Without a writer, the work can wait for the first read. Each read reports a failure.
+  if (MayHaveHiddenWriters(fd_, GetFileSystemKind(fd_), /*is_private_description=*/true)) {
+    StartOnce().IgnoreError();
+  }
+}
+
 absl::StatusOr<size_t> CheckedFileReader::ReadRange(uint64_t offset, std::span<char> buffer) const {
   FF_RETURN_IF_ERROR(StartOnce());
   if (checksums_.empty()) return ReadFullyAt(fd_, offset, std::as_writable_bytes(buffer));

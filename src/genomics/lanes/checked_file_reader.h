@@ -12,12 +12,12 @@ namespace flockfork {
 absl::Status MakeModifiedFileError();
 
 // A write through a mapping sets no timestamp if its page is dirty, or on a file system in memory.
-// From the first call on, each such write either sets the modification time, or fails the reads of
-// its block. Thread-safe.
+// From its construction on, each such write either sets the modification time, or fails the reads
+// of its block. Thread-safe.
 class CheckedFileReader {
  public:
   // `fd` is open for reading, is shared with no other process, and outlives this object.
-  CheckedFileReader(int fd, uint64_t size_bytes) : fd_(fd), size_bytes_(size_bytes) {}
+  CheckedFileReader(int fd, uint64_t size_bytes);
 
   // Works as LaneFile::ReadRange.
   absl::StatusOr<size_t> ReadRange(uint64_t offset, std::span<char> buffer) const;

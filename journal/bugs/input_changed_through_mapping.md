@@ -1,0 +1,14 @@
+# A later lane changed through a mapping unnoticed
+
+Found by a tester (a model) of the stated limits.
+
+**Symptom.** A program changed the second lane through a dirty shared mapping while the job ran. The job succeeded with the later bytes.
+
+**Cause.** The writeback that makes the next such write set a timestamp came at the lane's first read, long after its timestamps were
+recorded.
+
+**Fix.** A lane that may have a writer is written back, or on tmpfs checksummed, when it is opened.
+
+**Test.** `test_later_lane_that_is_written_through_a_mapping_fails_the_job`.
+
+**Cost.** That work now precedes the job for such lanes, which include those of other users.

@@ -1,0 +1,13 @@
+# A Btrfs quota truncated a task's file unnoticed
+
+Found by a tester (a model) of the operator's tools.
+
+**Symptom.** A task ignored `EDQUOT`, and its job succeeded with 41.7 of 58.7 MB.
+
+**Cause.** `statvfs` shows no quota of a subvolume.
+
+**Fix.** On Btrfs, each check of an attempt that has written also allocates 8 MiB in an unnamed file.
+
+**Test.** `test_task_that_ignores_the_quota_of_a_subvolume_fails`.
+
+A user's quota on ext4 or XFS is still not seen.

@@ -1,0 +1,21 @@
+# A clone missed a file that its parent had deleted or emptied
+
+Found by a tester (a model) of the stated limits.
+
+**Symptom.** The parent deleted or emptied one of three files after the fork. The clone's `glob` or `tar` gave the other two, and it
+committed.
+
+**Cause.** A listing showed the directory as it was at its first use, and `tar` does not open an empty file.
+
+**Fix.** `RemovalWatch` gets the creations and deletions of the local file systems from fanotify. A name whose first event is a removal
+stays in the listing, and its lookup fails the attempt. So does the lookup of an empty file that is older than the fork and was written
+since.
+
+**Test.** `test_listing_lacks_no_file_of_the_fork_instant`, and `test_temporary_files_of_the_parent_stay_absent` for ordinary work.
+
+**Cost.** While a host serves a fork's files, each creation and deletion on it is an event for the daemon, and the fork keeps up to 32 MiB
+of them. The watch therefore starts at the first query, not at the capture. A clone that looks up an empty file which the parent has touched
+now fails.
+
+Timestamps cannot replace the watch: a directory whose last change was a removal may only have had a temporary file. So deletions stay
+unnoticed on file servers and for stored images.

@@ -1,0 +1,120 @@
+#include "checkpoint/files/fanotify_group.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/fanotify.h>
+
+#include <algorithm>
+#include <cstring>
+#include <thread>
+
+#include "base/thread_start.h"
+#include "base/time.h"
+#include "process/mounts.h"
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+constexpr absl::string_view kWatchedTypes[] = {"btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs"};
+constexpr unsigned kMarkFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM | FAN_MARK_DONT_FOLLOW;
+constexpr Duration kDrainInterval = 50ms;
+
+std::string EncodeHandle(const char* bytes) {
+  uint32_t handle_bytes = 0;  // The first field of struct file_handle.
+  std::memcpy(&handle_bytes, bytes, sizeof handle_bytes);
+  return {bytes, sizeof(file_handle) + handle_bytes};
+}
+
+}  // namespace
+
+FanotifyGroup::FanotifyGroup(Options options)
+    : options_(std::move(options)),
+      events_(fanotify_init(FAN_CLASS_NOTIF | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC |
+                                options_.report_flags,
+                            O_RDONLY)) {}
+
+bool FanotifyGroup::AddMark(int directory_fd, const std::string& path) const {
+  // Without FAN_ONDIR, the ignore mask drops only the events of other files.
+  return (!options_.reports_only_directories ||
+          fanotify_mark(events_.Get(), kMarkFlags | FAN_MARK_IGNORE_SURV, options_.mask,
+                        directory_fd, path.c_str()) == 0) &&
+         fanotify_mark(events_.Get(), kMarkFlags, options_.mask | FAN_ONDIR, directory_fd,
+                       path.c_str()) == 0;
+}
+
+bool FanotifyGroup::HasMark(const MountEntry& mount) const {
+  constexpr int kMinorBits = 20;  // Of the kernel's own device numbers.
+  const std::pair<absl::string_view, absl::string_view> numbers = absl::StrSplit(mount.device, ':');
+  const uint64_t device = ParseNumber(numbers.first) << kMinorBits | ParseNumber(numbers.second);
+  return absl::StrContains(
+      ReadProcFile(getpid(), absl::StrCat("fdinfo/", events_.Get())).value_or(""),
+      absl::StrFormat("fanotify sdev:%x ", device));
+}
+
+bool FanotifyGroup::MarkFileSystem(int root_fd, const MountEntry& mount) {
+  if (IsSystemPath(mount.mount_point) ||
+      std::ranges::count(kWatchedTypes, mount.file_system_type) == 0) {
+    return false;
+  }
+  if (!AddMark(root_fd, "." + mount.mount_point)) {
+    if (errno != EXDEV || mount.file_system_type != "btrfs") return false;
+    // The kernel takes such a mark only at the top-level subvolume, and applies it to all.
+    if (!HasMark(mount)) {
+      const absl::StatusOr<UniqueFd> top_level = CreateDetachedMount(
+          "btrfs", {"source=" + mount.source, "subvolid=5", "ro"}, MOUNT_ATTR_RDONLY);
+      if (!top_level.ok() || !AddMark(top_level->Get(), ".") || !HasMark(mount)) return false;
+    }
+  }
+  const absl::MutexLock lock(&mutex);
+  // Without the thread, the events wait in the kernel until a watch starts or is asked.
+  has_drain_thread_ =
+      has_drain_thread_ ||
+      TryStartThread([this] { std::thread(&FanotifyGroup::DrainEvents, this).detach(); }).ok();
+  return true;
+}
+
+void FanotifyGroup::RemoveMarks() const {
+  fanotify_mark(events_.Get(), FAN_MARK_FLUSH | FAN_MARK_FILESYSTEM, 0, AT_FDCWD, nullptr);
+}
+
+void FanotifyGroup::ReadEvents() {
+  char buffer[4096];
+  for (ssize_t size_bytes = 0; (size_bytes = read(events_.Get(), buffer, sizeof buffer)) > 0;) {
+    fanotify_event_metadata metadata{};
+    for (const char* next = buffer; next < buffer + size_bytes; next += metadata.event_len) {
+      std::memcpy(&metadata, next, sizeof metadata);
+      Event event{.mask = metadata.mask};
+      if ((metadata.mask & FAN_Q_OVERFLOW) == 0 && metadata.event_len > sizeof metadata) {
+        const char* const handle = next + sizeof metadata + sizeof(fanotify_event_info_fid);
+        event.handle = EncodeHandle(handle);
+        if ((options_.report_flags & FAN_REPORT_NAME) != 0) {
+          event.name = handle + event.handle.size();
+        }
+      }
+      options_.handle_event(event);
+    }
+  }
+}
+
+void FanotifyGroup::DrainEvents() {
+  pthread_setname_np(pthread_self(), "ff-fanotify");
+  for (pollfd entry{.fd = events_.Get(), .events = POLLIN};; poll(&entry, 1, /*timeout=*/-1)) {
+    std::this_thread::sleep_for(kDrainInterval);
+    const absl::MutexLock lock(&mutex);
+    ReadEvents();
+  }
+}
+
+std::string GetFileHandle(int directory_fd, const char* name) {
+  alignas(file_handle) char buffer[sizeof(file_handle) + MAX_HANDLE_SZ] = {};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer);
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  if (name_to_handle_at(directory_fd, name, handle, &mount_id, AT_EMPTY_PATH) != 0) return "";
+  return EncodeHandle(buffer);
+}
+
+}  // namespace flockfork
