@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "checkpoint/files/file_offsets.h"
 #include "memory/inherited_memory.h"
+#include "proto/descriptor.pb.h"
 
 namespace flockfork {
 
@@ -26,6 +27,7 @@ struct CaptureRequest {
   // Set if the guest is a clone or a descendant of one; see CloneMemory::DescribeProcess. Called on
   // another thread while all the guest's threads are stopped. A copy can outlive the capture.
   std::function<absl::StatusOr<InheritedMemory>(uint64_t marker_address)> describe_inherited_memory;
+  std::vector<proto::LoadedLibrary> inherited_libraries;  // Of that clone's descriptor.
   // Whether the guest has inherited the seccomp filter of a restore, which its clones get anew.
   bool has_collapse_filter = false;
   // Reads mapped files on network file systems on demand, instead of copying them during the pause.

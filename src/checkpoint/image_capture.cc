@@ -1,10 +1,13 @@
 #include "checkpoint/image_capture.h"
 
+#include <sys/mman.h>
+
 #include <future>
 
 #include "base/thread_start.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/confinement/snapshot_checks.h"
+#include "checkpoint/memory/loaded_libraries.h"
 #include "checkpoint/memory/memory_layout.h"
 #include "checkpoint/memory/startup_pages.h"
 #include "checkpoint/memory/written_file_pages.h"
@@ -35,6 +38,20 @@ RangeSet AlignHints(const std::vector<AddressRange>& hints, Rounding rounding) {
     if (start < end) ranges.push_back({start, end - start});
   }
   return RangeSet(std::move(ranges));
+}
+
+void DescribeSharedMappings(std::span<const GuestMapping> mappings, proto::Descriptor& descriptor) {
+  std::map<const SourceFile*, proto::SharedFile*> descriptions;
+  for (const GuestMapping& mapping : mappings) {
+    if (!mapping.is_shared || mapping.file == nullptr || mapping.memory_file_index.has_value()) {
+      continue;
+    }
+    proto::SharedFile*& description = descriptions[mapping.file.get()];
+    if (description == nullptr) description = AddSharedFile(*mapping.file, descriptor);
+    if (description != nullptr && (mapping.protection & PROT_WRITE) != 0) {
+      description->set_is_writable(true);
+    }
+  }
 }
 
 absl::Status CheckSize(const proto::Descriptor& descriptor) {
@@ -191,6 +208,8 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   MoveThreadsToPortableInstructions(descriptor_);
   FF_RETURN_IF_ERROR(MoveSignalFramesToPortableInstructions(mappings, descriptor_, *snapshot));
   RemoveUnusableVdsoDescription(snapshot->GetPid(), descriptor_);
+  DescribeLoadedLibraries(mappings, *snapshot, request_.inherited_libraries, descriptor_);
+  DescribeSharedMappings(mappings, descriptor_);
 
   FF_ASSIGN_OR_RETURN(const RangeSet written_ranges,
                       FindWrittenFileRanges(mappings, *snapshot, inherited_));

@@ -19,6 +19,7 @@
 #include "restore/credential_restore.h"
 #include "restore/descriptor_validation.h"
 #include "restore/file_restore.h"
+#include "restore/files/library_restore.h"
 #include "restore/foreign_vdso.h"
 #include "restore/memory_restore.h"
 #include "restore/process_id.h"
@@ -51,6 +52,8 @@ struct CloneProcess::State {
   std::unique_ptr<ServedFileSystem> served_files;  // Mounted when the first file needs it.
   std::vector<int> served_file_indexes;
   ReopenedFiles reopened_files;
+  DirectoryStreams directory_streams;
+  SecondCopies second_copies;
   UniqueFd connection;
   UniqueFd release_event;
   std::atomic<pid_t> pid = 0;
@@ -98,11 +101,13 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
       served_file_indexes.push_back(file_index);
     return served_files->OpenFile(file_index);
   };
+  const auto was_read = [this](int file_index) { return served_files->WasFileRead(file_index); };
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateProcessSocketPair());
   connection = std::move(sockets.local);
   return RestoreFiles(descriptor,
                       {request.stdin_fd, request.stdout_fd, request.stderr_fd, sockets.remote.Get(),
-                       request.served_files.get(), open_served_file, &reopened_files},
+                       request.served_files.get(), open_served_file, &reopened_files, was_read,
+                       request.view.get(), &directory_streams, &second_copies},
                       restorer, fd_table);
 }
 
@@ -139,6 +144,8 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   CreateThreads(descriptor, restorer);
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreDescriptors(request, descriptor, restorer, fd_table));
+  // Without mounts of its own, the clone is on its parent's machine.
+  if (!request.view->plan.empty()) FF_RETURN_IF_ERROR(RestoreLibraryIds(descriptor, restorer));
   RestoreGuardRegions(descriptor, restorer.GetProgram());
   const auto get_missing_directory = [&] {
     return MountServedFiles(request).ok() ? served_files->GetMissingDirectory() : -1;
@@ -226,6 +233,8 @@ absl::Status CloneProcess::Release(std::span<const std::byte> reply, int attache
 }
 
 absl::Status CloneProcess::CheckReopenedFiles() const {
+  FF_RETURN_IF_ERROR(state_->directory_streams.CheckUse());
+  FF_RETURN_IF_ERROR(state_->second_copies.CheckUse());
   return state_->reopened_files.CheckUnchanged();
 }
 

@@ -64,7 +64,7 @@ class CloneProcess {
   // Lets all threads run and writes `reply` to the guest's connection.
   absl::Status Release(std::span<const std::byte> reply, int attached_fd = -1);
 
-  // See ReopenedFiles::CheckUnchanged. Requires that Restore has succeeded.
+  // See ReopenedFiles, DirectoryStreams and SecondCopies. Requires that Restore has succeeded.
   absl::Status CheckReopenedFiles() const;
   // Returns indexes into Descriptor.open_files. Requires that Restore has succeeded.
   const std::vector<int>& GetServedFileIndexes() const;

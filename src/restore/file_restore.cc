@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
@@ -16,6 +17,7 @@
 #include "process/file_identity.h"
 #include "process/kernel_time.h"
 #include "process/process_socket.h"
+#include "protocol/view_inode.h"
 #include "restore/memory_restore.h"
 
 namespace flockfork {
@@ -116,6 +118,25 @@ bool WriteUnreadData(int fd, const std::string& data) {
   return is_written;
 }
 
+bool IsDirectoryStream(int fd, const OpenFile& description) {
+  struct stat status {};
+  return description.has_host_path() && description.offset() != 0 && fstat(fd, &status) == 0 &&
+         S_ISDIR(status.st_mode);
+}
+
+bool CanWriteMemoryFile(const proto::Descriptor& descriptor, uint32_t index) {
+  const auto is_writable_mapping = [index](const proto::Mapping& mapping) {
+    return mapping.has_memory_file_index() && mapping.memory_file_index() == index &&
+           (mapping.protection() & PROT_WRITE) != 0;
+  };
+  const auto is_writable_file = [index](const OpenFile& file) {
+    return file.has_memory_file_index() && file.memory_file_index() == index &&
+           (file.status_flags() & O_ACCMODE) != O_RDONLY;
+  };
+  return std::ranges::any_of(descriptor.mappings(), is_writable_mapping) ||
+         std::ranges::any_of(descriptor.open_files(), is_writable_file);
+}
+
 absl::Status RestoreFlagsAndOffset(int fd, const OpenFile& description) {
   if (description.has_endpoint() || (description.status_flags() & O_PATH) != 0) {
     return absl::OkStatus();
@@ -148,6 +169,7 @@ class FileRestorer {
   absl::Status AddDisarmedEpollTargets();
   absl::Status FillChannels();
   void AddArmedEpollTargets();
+  absl::Status ListSecondCopies();
 
  private:
   int GetChannelFd(const OpenFile& file) const {
@@ -158,6 +180,7 @@ class FileRestorer {
   absl::Status AddDisarmedEpollTarget(const OpenFile& set, const OpenFile::EpollSet::Target& target,
                                       const OpenFile* channel_end);
   absl::StatusOr<UniqueFd> CreateFile(int file_index);
+  absl::StatusOr<UniqueFd> OpenPrivateName(const std::string& path, uint64_t inode);
   absl::StatusOr<UniqueFd> CreateEndpoint(OpenFile::Endpoint endpoint) const;
 
   const proto::Descriptor& descriptor_;
@@ -307,13 +330,56 @@ absl::StatusOr<UniqueFd> FileRestorer::CreateFile(int file_index) {
 absl::Status FileRestorer::InstallFiles() {
   const auto install_file = [&](int file_index) -> absl::Status {
     FF_ASSIGN_OR_RETURN(const UniqueFd file, CreateFile(file_index));
-    FF_RETURN_IF_ERROR(RestoreFlagsAndOffset(file.Get(), descriptor_.open_files(file_index)));
-    return fd_table_.InstallFile(file.Get(), descriptor_.open_files(file_index));
+    OpenFile description = descriptor_.open_files(file_index);
+    if (IsDirectoryStream(file.Get(), description)) {
+      FF_RETURN_IF_ERROR(host_files_.directory_streams->RestoreOffset(
+          file.Get(), description, host_files_.view->IsPrivatePath(description.host_path())));
+      description.clear_offset();
+    }
+    FF_RETURN_IF_ERROR(RestoreFlagsAndOffset(file.Get(), description));
+    return fd_table_.InstallFile(file.Get(), description);
   };
   for (int index = 0; index < descriptor_.open_files_size(); ++index) {
     FF_RETURN_IF_ERROR(
         AddContext(install_file(index),
                    absl::StrCat("descriptor ", descriptor_.open_files(index).numbers(0).fd())));
+  }
+  return absl::OkStatus();
+}
+
+// The result is not valid unless `path` leads to that inode through an overlay of the clone.
+absl::StatusOr<UniqueFd> FileRestorer::OpenPrivateName(const std::string& path, uint64_t inode) {
+  if (!host_files_.view->IsPrivatePath(path)) return UniqueFd();
+  absl::StatusOr<UniqueFd> file = fd_table_.OpenFile(path, O_PATH | O_NOFOLLOW);
+  if (absl::IsNotFound(file.status())) return UniqueFd();
+  FF_RETURN_IF_ERROR(file.status());
+  struct stat status {};
+  const bool is_same = fstat(file->Get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                       GetComparableInode(status.st_ino) == GetComparableInode(inode);
+  return is_same ? *std::move(file) : UniqueFd();
+}
+
+absl::Status FileRestorer::ListSecondCopies() {
+  for (int index = 0; index < descriptor_.open_files_size(); ++index) {
+    if (!descriptor_.open_files(index).has_regular_file()) continue;
+    const OpenFile::RegularFile& file = descriptor_.open_files(index).regular_file();
+    FF_ASSIGN_OR_RETURN(UniqueFd named_file, OpenPrivateName(file.path(), file.identity().inode()));
+    if (!named_file.IsValid()) continue;
+    host_files_.second_copies->AddDescriptor(
+        file.path(), std::move(named_file),
+        std::bind_front(host_files_.was_served_file_read, index));
+  }
+  for (const proto::SharedFile& file : descriptor_.shared_files()) {
+    FF_ASSIGN_OR_RETURN(UniqueFd named_file, OpenPrivateName(file.path(), file.inode()));
+    if (!named_file.IsValid()) continue;
+    UniqueFd memory_file;
+    bool is_writable = file.is_writable();
+    if (file.has_memory_file_index() && file.memory_file_index() < memory_files_.size()) {
+      FF_ASSIGN_OR_RETURN(memory_file, DuplicateFd(memory_files_[file.memory_file_index()].Get()));
+      is_writable = CanWriteMemoryFile(descriptor_, file.memory_file_index());
+    }
+    host_files_.second_copies->AddSharedFile(file.path(), std::move(named_file),
+                                             std::move(memory_file), is_writable);
   }
   return absl::OkStatus();
 }
@@ -392,7 +458,7 @@ absl::Status RestoreFiles(const proto::Descriptor& descriptor, const HostFiles& 
   FF_RETURN_IF_ERROR(file_restorer.AddDisarmedEpollTargets());
   FF_RETURN_IF_ERROR(file_restorer.FillChannels());
   file_restorer.AddArmedEpollTargets();
-  return absl::OkStatus();
+  return file_restorer.ListSecondCopies();
 }
 
 }  // namespace flockfork

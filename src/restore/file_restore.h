@@ -2,8 +2,11 @@
 
 #include <functional>
 
+#include "files/view/process_view.h"
 #include "memory/page_source.h"
 #include "restore/fd_table.h"
+#include "restore/files/directory_streams.h"
+#include "restore/files/second_copies.h"
 #include "restore/reopened_files.h"
 
 namespace flockfork {
@@ -18,6 +21,11 @@ struct HostFiles {
   // Opens descriptor.open_files(file_index), a regular file that this host lacks or a revoked one.
   std::function<absl::StatusOr<UniqueFd>(int file_index)> open_served_file;
   ReopenedFiles* reopened_files = nullptr;
+  // Whether the clone has used a result of open_served_file. The copy outlives the restore.
+  std::function<bool(int file_index)> was_served_file_read;
+  const ProcessView* view = nullptr;
+  DirectoryStreams* directory_streams = nullptr;
+  SecondCopies* second_copies = nullptr;
 };
 
 // Opens `path` for reading in the clone. The result is not valid if that fails or is another file.

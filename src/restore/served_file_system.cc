@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <map>
 #include <set>
@@ -27,6 +28,7 @@ class ServedFileSystem::Server {
   Server(const proto::Descriptor& descriptor, std::shared_ptr<PageSource> pages,
          std::function<void(const absl::Status&)> on_read_failure)
       : uid_(descriptor.uid()),
+        read_flags_(kFirstInode + descriptor.open_files_size()),
         pages_(std::move(pages)),
         on_read_failure_(std::move(on_read_failure)) {
     for (fuse_ino_t inode = kFirstInode; const proto::OpenFile& file : descriptor.open_files()) {
@@ -52,6 +54,8 @@ class ServedFileSystem::Server {
   }
 
   FuseServer& GetFuseServer() const { return *fuse_server_; }
+
+  bool WasRead(fuse_ino_t inode) const { return read_flags_.at(inode); }
 
   bool IsRevoked(fuse_ino_t inode) const { return revoked_inodes_.contains(inode); }
 
@@ -85,6 +89,11 @@ class ServedFileSystem::Server {
     return attributes;
   }
 
+  // A read at the end of a file reaches the server only as a request for expired attributes.
+  double GetAttributeTimeout(fuse_ino_t inode) const {
+    return files_.contains(inode) && !IsRevoked(inode) && !WasRead(inode) ? 0 : kCacheSeconds;
+  }
+
   static void HandleLookup(fuse_req_t request, fuse_ino_t /*parent*/, const char* name) {
     const bool is_directory = std::string_view(name) == kMissingDirectoryName;
     const fuse_ino_t inode =
@@ -92,14 +101,16 @@ class ServedFileSystem::Server {
     const fuse_entry_param entry{
         .ino = is_directory || GetServer(request).files_.contains(inode) ? inode : 0,
         .attr = GetServer(request).GetAttributes(inode),
-        .attr_timeout = kCacheSeconds,
+        .attr_timeout = GetServer(request).GetAttributeTimeout(inode),
         .entry_timeout = kCacheSeconds};
     fuse_reply_entry(request, &entry);
   }
 
-  static void HandleGetattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
-    const struct stat attributes = GetServer(request).GetAttributes(inode);
-    fuse_reply_attr(request, &attributes, kCacheSeconds);
+  static void HandleGetattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    Server& server = GetServer(request);
+    if (file != nullptr) server.read_flags_.at(inode) = true;  // fstat(2) names no file.
+    const struct stat attributes = server.GetAttributes(inode);
+    fuse_reply_attr(request, &attributes, server.GetAttributeTimeout(inode));
   }
 
   static void HandleOpen(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
@@ -121,6 +132,7 @@ class ServedFileSystem::Server {
   static void HandleRead(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                          fuse_file_info* /*file*/) {
     Server& server = GetServer(request);
+    server.read_flags_.at(inode) = true;
     const proto::FileContents& contents = server.files_.at(inode).contents();
     const uint64_t start = std::min<uint64_t>(offset, contents.size_bytes());
     const uint64_t end = std::min(start + size, contents.size_bytes());
@@ -145,6 +157,7 @@ class ServedFileSystem::Server {
   }
 
   uid_t uid_;
+  std::vector<std::atomic<bool>> read_flags_;  // By inode.
   std::map<fuse_ino_t, proto::OpenFile::RegularFile> files_;
   std::set<fuse_ino_t> revoked_inodes_;  // These files have only a size.
   std::shared_ptr<PageSource> pages_;
@@ -175,6 +188,10 @@ absl::StatusOr<std::unique_ptr<ServedFileSystem>> ServedFileSystem::Mount(
 }
 
 FuseServer& ServedFileSystem::GetServer() const { return server_->GetFuseServer(); }
+
+bool ServedFileSystem::WasFileRead(int file_index) const {
+  return server_->WasRead(kFirstInode + file_index);
+}
 
 absl::StatusOr<UniqueFd> ServedFileSystem::OpenFile(int file_index) const {
   const int flags = server_->IsRevoked(kFirstInode + file_index) ? O_PATH : O_RDONLY;

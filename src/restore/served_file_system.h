@@ -27,6 +27,8 @@ class ServedFileSystem {
   FuseServer& GetServer() const;
   // Opens descriptor.open_files(file_index), which is a regular file, or with O_PATH a revoked one.
   absl::StatusOr<UniqueFd> OpenFile(int file_index) const;
+  // Whether that file has been read, also at its end.
+  bool WasFileRead(int file_index) const;
   // Returns a deleted directory that, unlike any other, cannot be listed as empty.
   int GetMissingDirectory() const { return missing_directory_.Get(); }
 

@@ -174,10 +174,11 @@ def test_file_that_is_read_without_the_shim_counts(client, script):
 
 @pytest.mark.parametrize("name", ["python", "library"])
 def test_job_is_refused_after_a_link_to_its_release_has_changed(client, name):
+    library_path = "/usr/lib/x86_64-linux-gnu/libresolv.so.2"
     for release in ("first", "second"):
         (client.directory / release).mkdir()
         shutil.copy(sys.executable, client.directory / release / "python")
-        shutil.copy("/usr/lib/x86_64-linux-gnu/libresolv.so.2", client.directory / release / "library")
+        shutil.copy(library_path, client.directory / release / "library")
     (client.directory / "current").symlink_to("first")
     load_statement = f"import ctypes; ctypes.CDLL('{client.directory}/current/library')"
     library_user = [sys.executable, "-c", load_statement + SCRIPT, "{}"]

@@ -13,6 +13,7 @@
 #include <algorithm>
 
 #include "checkpoint/files/checked_source.h"
+#include "checkpoint/files/directory_stream.h"
 #include "checkpoint/refusal.h"
 #include "process/kernel_time.h"
 
@@ -302,6 +303,10 @@ absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& descript
     return detaches_descriptors_ ? DetachFile(file, description) : RefuseFile(file);
   } else if (IsHostPath(file) && !IsUnreadableInput(file)) {
     description.set_host_path(file.path);
+    if (S_ISDIR(file.status.st_mode) && description.offset() != 0 && !IsKernelFile(file)) {
+      *description.mutable_directory_stream() =
+          DescribeDirectoryStream(file.fd.Get(), static_cast<int64_t>(description.offset()));
+    }
   } else if (file.path == "anon_inode:[eventfd]") {
     *description.mutable_event_counter() = DescribeEventCounter(file);
   } else if (file.path == "anon_inode:[signalfd]") {

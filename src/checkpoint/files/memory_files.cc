@@ -22,6 +22,17 @@ bool HasOverlap(std::vector<AddressRange> ranges) {
 
 }  // namespace
 
+proto::SharedFile* AddSharedFile(const SourceFile& source, proto::Descriptor& descriptor) {
+  // Each JVM opens the counters of all others.
+  if (source.GetStatus().st_nlink == 0 || source.GetPath().starts_with("/tmp/hsperfdata_")) {
+    return nullptr;
+  }
+  proto::SharedFile* const file = descriptor.add_shared_files();
+  file->set_path(source.GetPath());
+  file->set_inode(source.GetStatus().st_ino);
+  return file;
+}
+
 MemoryFileTable::Key MemoryFileTable::MakeKey(const SourceFile& file) {
   return {file.GetStatus().st_dev, file.GetStatus().st_ino, file.GetPath().starts_with("/SYSV")};
 }
@@ -87,6 +98,9 @@ void MemoryFileTable::AddCopiedFiles(FrozenImage& image, proto::Descriptor& desc
     if (!entry.index.has_value()) continue;
     *descriptor.mutable_memory_files(static_cast<int>(*entry.index)) =
         image.AddMemoryFile(entry.copy->bytes, entry.copy->size_bytes);
+    if (proto::SharedFile* const file = AddSharedFile(*entry.file, descriptor)) {
+      file->set_memory_file_index(*entry.index);
+    }
   }
 }
 

@@ -15,6 +15,9 @@
 
 namespace flockfork {
 
+// Returns the new element of shared_files, or null if a clone will not use `source` by name.
+proto::SharedFile* AddSharedFile(const SourceFile& source, proto::Descriptor& descriptor);
+
 // The shared memory objects and unlinked files that a guest can write. Each clone gets its own
 // copy of each, which its descriptors, its mappings and its child processes then share.
 class MemoryFileTable {

@@ -50,6 +50,14 @@ FileSource::FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descript
   };
   add_path(descriptor.working_directory(), startup_directories_);
   add_path(descriptor.executable_path(), startup_paths_);
+  // Each restore looks these up.
+  for (const auto& library : descriptor.loaded_libraries())
+    add_path(library.path(), startup_paths_);
+  for (const auto& file : descriptor.shared_files()) add_path(file.path(), startup_paths_);
+  for (const proto::OpenFile& file : descriptor.open_files()) {
+    if (file.has_regular_file()) add_path(file.regular_file().path(), startup_paths_);
+    if (file.has_directory_stream()) add_path(file.host_path(), startup_directories_);
+  }
   for (const proto::Mount& mount : descriptor.mounts())
     add_path(mount.mount_point(), startup_paths_);
 }
