@@ -95,17 +95,18 @@ def test_member_whose_database_is_replaced_under_it_stops(create_pool):
 
 def test_slow_init_does_not_prefer_a_database_that_is_ahead_of_its_log(create_pool, tmp_path):
     pool = create_pool(4)  # Each host has a lease of 3 s.
-    directory = pool.get_data_directory("store0") / "etcd"
+    # The loss of a follower causes no election, during which leases could expire.
+    leader, other, follower = sorted(STORES, key=lambda store: is_follower(pool, store))
+    directory = pool.get_data_directory(follower) / "etcd"
     backup = tmp_path / "backup/member"
     shutil.copytree(directory / "member/wal", backup / "wal")
-    for index in range(10):
-        pool.run_etcdctl("store0", "put", "key", index)
-    pool.run_etcdctl("store0", "endpoint", "hashkv")  # Flushes the database file.
-    pool.inject_fault("store0", "pause")
+    for index in range(3):  # etcd skips as many further entries, the revocations among them.
+        pool.run_etcdctl(follower, "put", "key", index)
+    pool.run_etcdctl(follower, "endpoint", "hashkv")  # Flushes the database file.
+    pool.inject_fault(follower, "pause")
     shutil.copytree(directory / "member/snap", backup / "snap")
-    pool.inject_fault("store0", "kill")
-    put = ("put", "key", "confirmed", "--command-timeout=2s")
-    wait_until(lambda: pool.run_etcdctl("store2", *put, check=False))
+    pool.inject_fault(follower, "kill")
+    pool.run_etcdctl(leader, "put", "key", "confirmed")
     power_off(pool, STORES)
     shutil.rmtree(directory)
     shutil.copytree(backup.parent, directory)
@@ -118,12 +119,12 @@ def test_slow_init_does_not_prefer_a_database_that_is_ahead_of_its_log(create_po
     )
     wrapper_path.chmod(0o755)
     environment = pool.environment | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    config_path = pool.directory / "store0/flockforkd.toml"
+    config_path = pool.directory / follower / "flockforkd.toml"
     pool.run_command("store", "init", "--config", config_path, env=environment)
     assert (tmp_path / "delayed").is_dir()
-    run_store_command(pool, "init", STORES[1:])
+    run_store_command(pool, "init", [leader, other])
     pool.inject_fault(",".join(STORES), "restart")
-    assert read_key(pool, "store0") == "confirmed"
+    assert read_key(pool, follower) == "confirmed"
 
 
 def test_removed_member_with_an_empty_disk_waits_until_the_operator_adds_it(create_pool):

@@ -135,11 +135,11 @@ def test_history_keeps_its_hosts_until_root_gives_it_up(create_pool):
     fill_history_segment(pool)
     (key,) = list_keys(pool, "/flockfork/job-service/history/segments/")
     segment = key.rpartition("/")[2]
-    assert "is readable" in pool.run_command("remove", segment, check=False).stderr
     # No other host can take the replicas.
     drain = pool.start_command("drain", "host0")
     assert "2 replicas" in drain.stderr.readline()
     assert "two hosts that are up and not draining" in drain.stderr.readline()
+    assert "is readable" in pool.run_command("remove", segment, check=False).stderr
 
     pool.inject_fault(",".join(HOLDERS), "kill")
     wait_until(lambda: [row["state"] for row in pool.read_json("hosts")].count("down") == 2)
