@@ -24,6 +24,8 @@ class Request:
     def get_phase(self) -> str:
         if "uploadId=" in self.path:
             return {"PUT": "write", "GET": "list", "POST": "commit", "DELETE": "abort"}[self.method]
+        if self.method == "GET" and "uploads=" in self.path:
+            return "find"
         if self.method == "GET":
             return "describe" if self.headers.get("range") == "bytes=0-0" else "read"
         return {"POST": "begin", "PUT": "put", "HEAD": "head", "DELETE": "delete"}[self.method]
@@ -34,6 +36,13 @@ class Response:
     status: int
     body: bytes = b""
     headers: dict[str, str] = field(default_factory=dict)  # By lowercase name.
+    sent_bytes: int | None = None  # The connection ends after this much of the whole reply.
+
+    def encode_reply(self) -> bytes:
+        defaults = {"content-length": str(len(self.body)), "connection": "close"}
+        lines = [f"{name}: {value}" for name, value in (defaults | self.headers).items()]
+        head = "\r\n".join([f"HTTP/1.1 {self.status} Reply", *lines, "", ""])
+        return (head.encode("latin-1") + self.body)[: self.sent_bytes]
 
 
 def create_s3_error(status: int, code: str, message: str = "Injected") -> Response:
@@ -82,13 +91,8 @@ def run_fault_proxy(
                 return
             proxy.requests.append(request)
             response = proxy.handle_request(request)
-            self.send_response_only(response.status)
-            defaults = {"content-length": str(len(response.body)), "connection": "close"}
-            for name, value in (defaults | response.headers).items():
-                self.send_header(name, value)
             with contextlib.suppress(OSError):  # The client has given up.
-                self.end_headers()
-                self.wfile.write(response.body)
+                self.wfile.write(response.encode_reply())
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request
 

@@ -2,11 +2,12 @@
 
 import contextlib
 import functools
+import json
 import os
 import shutil
 import tempfile
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import boto3
@@ -88,12 +89,25 @@ class S3Server:
         rows = self._call_api("list_objects_v2", bucket_url).get("Contents", [])
         return {row["Key"] for row in rows}
 
-    def count_uploads(self, url: str) -> int:
-        """Returns the number of unfinished uploads. MinIO lists them only by their whole key."""
+    def enable_encryption(self, bucket_url: str) -> None:
+        """The server needs a MINIO_KMS_SECRET_KEY with the name `key`."""
+        default = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": "key"}
+        rules = {"Rules": [{"ApplyServerSideEncryptionByDefault": default}]}
+        self._call_api("put_bucket_encryption", bucket_url, ServerSideEncryptionConfiguration=rules)
+
+    def _list_uploads(self, url: str) -> Any:
+        """MinIO lists the unfinished uploads only by their whole key."""
         bucket, key = _parse_url(url).values()
         reply = self._call_api("list_multipart_uploads", f"s3://{bucket}", Prefix=key)
+        return reply.get("Uploads", [])
+
+    def abort_uploads(self, url: str) -> None:
+        for upload in self._list_uploads(url):
+            self._call_api("abort_multipart_upload", url, UploadId=upload["UploadId"])
+
+    def count_uploads(self, url: str) -> int:
         upload_count = 0
-        for upload in reply.get("Uploads", []):
+        for upload in self._list_uploads(url):
             # A part that overlaps the end of its upload leaves MinIO a name that nobody can abort.
             with contextlib.suppress(self._client.exceptions.NoSuchUpload):
                 self._call_api("list_parts", url, UploadId=upload["UploadId"])
@@ -104,17 +118,20 @@ class S3Server:
         client = self._create_client("s3", endpoint_url)
         return str(client.generate_presigned_url("get_object", _parse_url(url)))
 
-    def create_temporary_credentials(self) -> dict[str, str]:
-        """Returns the keys as credential_process prints them."""
+    def create_temporary_credentials(self, actions: Sequence[str] = ("s3:*",)) -> dict[str, str]:
+        """Returns keys that allow only `actions`, as credential_process prints them."""
         client = self._create_client("sts", self.endpoint_url)
+        statement = {"Effect": "Allow", "Action": actions, "Resource": ["arn:aws:s3:::*"]}
         role = {"RoleArn": "arn:minio:iam:::role/test", "RoleSessionName": "test"}
+        role["Policy"] = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
         reply = self.network.call_inside(functools.partial(client.assume_role, **role))
         keys = reply["Credentials"]
         return {name: keys[name] for name in ("AccessKeyId", "SecretAccessKey", "SessionToken")}
 
 
 @contextlib.contextmanager
-def run_s3_server(network: StorageNetwork) -> Iterator[S3Server]:
+def run_s3_server(network: StorageNetwork, **settings: str) -> Iterator[S3Server]:
+    """`settings` are further environment variables of MinIO."""
     with tempfile.TemporaryDirectory(prefix="flockfork-minio-") as directory:
         variables = {
             "HOME": directory,
@@ -127,7 +144,7 @@ def run_s3_server(network: StorageNetwork) -> Iterator[S3Server]:
         process = network.start_server(
             *(find_minio(), "server", "--quiet", f"--address={network.address}:{MINIO_PORT}"),
             f"{directory}/data",
-            env=network.pool.environment | variables,
+            env=network.pool.environment | variables | settings,
         )
         try:
             server = S3Server(network, process.pid)

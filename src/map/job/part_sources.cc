@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMaxRequestBytes = uint64_t{256} << 20;
 constexpr uint64_t kMaxSpoolBytes = uint64_t{2} << 30;
 // The spools that a job needs for its input come first.
-constexpr uint64_t kReservedDiskBytes = uint64_t{4} << 30;
+constexpr uint64_t kReservedDiskBytes = uint64_t{1} << 30;
 
 }  // namespace
 

@@ -1,0 +1,23 @@
+# A part or an upload that S3 had lost failed the job
+
+Found on separate machines, where it ended three of five jobs on a distributed MinIO. A tester (a model) of storage reproduced it with a proxy. That MinIO
+deletes an upload after a day was found by reading its source.
+
+**Symptom.** The finished job failed with "part N is missing", or with `NoSuchUpload`.
+
+**Cause.** The commit waited 10 s for the part to return, and nothing wrote it again. No code began a new upload.
+
+**Fix.** The controller keeps each part's source: the request that names its job files, or for a part that it has written itself, a copy in a spool file.
+
+| Loss | Repair |
+|---|---|
+| ListParts lacks a part | It is written again. The controller also looks before it closes the tasks, and starts the output over if the bytes are gone |
+| The completion says `InvalidPart`, and ListParts is denied | All parts are written again, at most three times |
+| A write says `NoSuchUpload` | A new upload begins, at most three times |
+| None of these helps | A detached job gets a new controller. An attached job fails |
+
+An earlier attempt kept only the requests and relied on ListParts. It repaired nothing with the documented permissions, or with `--data-path submitter`.
+
+**Test.** `test_lost_part_is_written_again`, `test_lost_part_of_any_file_is_written_again` and `test_upload_that_the_server_has_ended_is_replaced`. None uses a distributed MinIO.
+
+**Cost.** Up to 2 GiB in the spool directory, and 256 MiB of memory. An attached job that writes more than that itself still fails if a later part is lost.
