@@ -134,6 +134,12 @@ std::string DescribeUnmergeableOption(const ProcessDescription& process) {
            "--sort --output Aligned.sortedByCoord.out.bam -- STAR --outStd SAM, without "
            "--outSAMtype";
   }
+  if (process.executable_name == "minimap2" &&
+      !FindOption(process.arguments, "--split-prefix").empty()) {
+    return "--split-prefix is not supported: minimap2 would load every further part of the index "
+           "again for each task; remove the option, and build an index of one part, which a host "
+           "holds only once:\n  minimap2 -x PRESET -I 100G -d ref.mmi ref.fa";
+  }
   for (const auto& [flag, option] :
        {std::pair{"-K", "--report-minimizer-data"}, {"-m", "--use-mpa-style"}}) {
     if (!IsKraken(process) || FindOption(process.arguments, flag).empty()) continue;

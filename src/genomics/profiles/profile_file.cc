@@ -45,12 +45,12 @@ ProcessPolicy ReadPolicy(TableReader& reader, const std::string& name) {
 }
 
 std::vector<ConditionalRule> ReadRules(TableReader& reader, const std::string& name,
-                                       const std::string& key) {
+                                       const std::string& key, bool has_globs = true) {
   std::vector<ConditionalRule> rules;
   for (const std::string& label : ListKeysInFileOrder(reader.GetTable()[name][key])) {
     const std::string prefix = absl::StrCat(name, ".", key, ".", label, ".");
     ConditionalRule& rule = rules.emplace_back();
-    ReadRequiredString(reader, prefix + "glob", rule.glob);
+    if (has_globs) ReadRequiredString(reader, prefix + "glob", rule.glob);
     reader.ReadString(prefix + "unless_option", rule.exempting_option);
     ReadRequiredString(reader, prefix + "reason", rule.reason);
   }
@@ -81,6 +81,7 @@ ProgramProfile ReadProfile(TableReader& reader, const std::string& name) {
   profile.refused_files = ReadRules(reader, name, "refused_files");
   profile.first_name_rules = ReadRules(reader, name, "first_name");
   profile.refused_headers = ReadRules(reader, name, "refused_headers");
+  profile.split_check_causes = ReadRules(reader, name, "split_check_causes", /*has_globs=*/false);
   return profile;
 }
 

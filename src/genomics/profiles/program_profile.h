@@ -38,6 +38,8 @@ struct ProgramProfile {
   std::vector<ConditionalRule> first_name_rules;
   // The globs match a record's header line without its first character.
   std::vector<ConditionalRule> refused_headers;
+  // What can fail the split check although the results are independent. These have no glob.
+  std::vector<ConditionalRule> split_check_causes;
   // Options that limit the number of reads. The limit can exceed every sample of the split check.
   std::vector<std::string> read_limit_options;
   // Other options whose dependence on the cuts a sample can miss.

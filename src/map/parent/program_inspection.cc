@@ -144,7 +144,9 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_is_split_safe(IsSplitSafeCommand(parent, options));
   if (program.is_split_safe()) return program;
   const std::optional<std::string> repeated_input = DescribeRepeatedInput(parent);
-  program.set_suspected_cause(repeated_input.value_or(DescribeNamedFiles(parent)));
+  const auto causes = ListActiveRules(&ProgramProfile::split_check_causes, parent, options);
+  program.set_suspected_cause(
+      repeated_input.value_or(causes.empty() ? DescribeNamedFiles(parent) : causes[0].reason));
   program.set_has_repeated_input(repeated_input.has_value());
   program.set_known_dependence(DescribeKnownDependence(parent, options));
   program.set_may_reorder_lines(HasSplitSafeCommands(parent, options));

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/text_file.h"
+#include "map/parent/input_bypass.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
 
@@ -105,9 +106,9 @@ absl::Status ProgramProcess::CheckOutputSize() const {
     return absl::OkStatus();
   }
   return absl::OutOfRangeError(absl::StrFormat(
-      "the program wrote more than %d MiB without reaching its fork point; it must be dynamically "
-      "linked and open the path that replaces {}",
-      kMaxOutputBytes >> 20));
+      "the program wrote more than %d MiB without reaching its fork point; it must open the path "
+      "that replaces {}; %s",
+      kMaxOutputBytes >> 20, kInputBypassCause));
 }
 
 absl::StatusOr<std::string> ProgramProcess::ReadOutput(uint64_t offset) const {

@@ -2,12 +2,14 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <iostream>
 #include <thread>
 
 #include "base/fd_wait.h"
 #include "base/peer_identity.h"
 #include "base/socket_io.h"
+#include "map/parent/input_bypass.h"
 #include "map/parent/program_inspection.h"
 #include "map/parent/segment_cleanup.h"
 #include "output/stale_logs.h"
@@ -23,8 +25,19 @@ using map_protocol::Order;
 // ff_fork outlasts its timeout while its outcome is unknown, for ever if the daemon stays down.
 constexpr Duration kForkOutcomeTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kBypassCheckInterval = 1s;
 // A capture copies shared memory, and mapped files of network file systems.
 constexpr uint32_t kCaptureTimeoutMs = 600'000;
+
+std::string ExplainEarlyExit(int wait_status, const ExpandedCommand& command) {
+  if (wait_status == 0) {
+    return absl::StrCat("; it must read the path that replaces {} (see --fork-at and --fork-in); ",
+                        kInputBypassCause);
+  }
+  const auto input = std::ranges::find_if(command.inputs, &ShimInput::is_substitute);
+  if (input == command.inputs.end()) return "";
+  return absl::StrCat("; if it has not found ", input->argument, ": ", kInputBypassCause);
+}
 
 }  // namespace
 
@@ -41,7 +54,11 @@ absl::Status SuspendedProgram::StartProgram(const CommandExecutor& execute) {
 }
 
 absl::StatusOr<proto::ProgramDescription> SuspendedProgram::WaitForForkPoint() {
-  FF_RETURN_IF_ERROR(WaitForParent(TimePoint::max()));
+  InputBypassDetector detector(command_, profile_options_);
+  while (!WaitForParent(Clock::now() + kBypassCheckInterval).ok()) {
+    FF_RETURN_IF_ERROR(CheckParent());
+    FF_RETURN_IF_ERROR(detector.CheckProcesses(process_.GetPid()));
+  }
   parent_ = DescribeProcess(GetParentPid(), command_.inputs);
   if (parent_.container_pid != 0 && !HasWrapper()) {  // The job can outlive such a parent.
     FF_ASSIGN_OR_RETURN(mount_namespace_, OpenProcFile(GetParentPid(), "ns/mnt", O_RDONLY));
@@ -202,10 +219,7 @@ absl::Status SuspendedProgram::WatchProgram() {
     state.wait_status = wait_status;
     if (state.parent_pid == 0) {
       state.error.Update(absl::FailedPreconditionError(absl::StrCat(
-          outcome, " before it reached its fork point",
-          wait_status != 0 ? ""
-                           : "; it must be dynamically linked and read the path that replaces "
-                             "{} (see --fork-at and --fork-in)")));
+          outcome, " before it reached its fork point", ExplainEarlyExit(wait_status, command_))));
     } else if (state.is_parent_released && wait_status != 0) {
       state.error.Update(absl::UnknownError(outcome + " after the clones had finished"));
     }
