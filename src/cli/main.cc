@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,6 +46,19 @@ std::vector<std::string> TakeArguments(std::span<char*> arguments) {
   return reversed_arguments;
 }
 
+// glibc takes the default from RLIMIT_STACK, which users raise for their own programs. A few
+// threads would then exhaust RLIMIT_AS.
+void LimitThreadStackSize() {
+  constexpr size_t kMaxStackBytes = size_t{8} << 20;
+  pthread_attr_t attributes;
+  if (pthread_getattr_default_np(&attributes) != 0) return;
+  size_t stack_bytes = 0;
+  pthread_attr_getstacksize(&attributes, &stack_bytes);
+  pthread_attr_setstacksize(&attributes, std::min(stack_bytes, kMaxStackBytes));
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 int RunCommandLine(int argument_count, char** arguments) {
   CLI::App app("Forks a running process onto many hosts.", "flockfork");
   app.set_version_flag("--version", "flockfork " FLOCKFORK_VERSION);
@@ -78,6 +92,7 @@ int RunCommandLine(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   flockfork::ReserveStandardDescriptors();
   flockfork::DisableDeadlockDetection();
+  flockfork::LimitThreadStackSize();
   try {
     return flockfork::RunCommandLine(argument_count, arguments);
   } catch (const std::exception& error) {  // From std::filesystem and the JSON library.

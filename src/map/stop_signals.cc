@@ -18,7 +18,7 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
 }  // namespace
 
 void BlockStopSignals() {
-  const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM, SIGHUP, SIGPIPE});
+  const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ});
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 

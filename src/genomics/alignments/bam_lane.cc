@@ -48,13 +48,18 @@ class BamLane : public LaneFile {
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override {
     // The first read starts the encoder, so that later lanes hold no process.
-    if (status_.ok() && !output_.has_value()) status_ = StartEncoder();
+    if (status_.ok() && !output_.has_value() && !has_ended_) status_ = StartEncoder();
     FF_RETURN_IF_ERROR(status_);
+    if (has_ended_) return 0;
     FF_ASSIGN_OR_RETURN(const size_t byte_count, output_->ReadBytes(buffer, stop_token));
-    if (byte_count == 0 && send_status_.valid()) {
+    if (byte_count == 0) {
       status_.Update(bam_lane_->CheckUnchanged());
       status_.Update(send_status_.get());
-      status_.Update(encoder_.WaitForExit());
+      status_.Update(encoder_->WaitForExit());
+      // The lane lasts until the end of the job, which can have thousands of them.
+      has_ended_ = true;
+      output_.reset();
+      encoder_.reset();
     }
     FF_RETURN_IF_ERROR(status_);
     return byte_count;
@@ -70,8 +75,8 @@ class BamLane : public LaneFile {
     FF_ASSIGN_OR_RETURN(SocketPair input, CreateSocketPair(SOCK_STREAM));
     FF_ASSIGN_OR_RETURN(Pipe output, CreatePipe());
     FF_RETURN_IF_ERROR(
-        encoder_.StartEncoder(request_, std::move(input.remote), output.write_end.Get()));
-    encoder_.CloseInput();
+        encoder_.emplace().StartEncoder(request_, std::move(input.remote), output.write_end.Get()));
+    encoder_->CloseInput();
     output_.emplace(GetPath(), std::move(output.read_end));
     send_status_ = std::async(std::launch::async, &BamLane::SendBam, this, std::move(input.local));
     return absl::OkStatus();
@@ -93,9 +98,10 @@ class BamLane : public LaneFile {
   const std::unique_ptr<LaneFile> bam_lane_;
   const EncodingRequest request_;
   std::future<absl::Status> send_status_;  // Its destructor waits, so encoder_ is killed earlier.
-  EncoderProcess encoder_;
+  std::optional<EncoderProcess> encoder_;
   std::optional<StreamLane> output_;
   absl::Status status_;
+  bool has_ended_ = false;
 };
 
 using LaneNames = std::vector<std::vector<std::string>>;  // By input.

@@ -2,8 +2,11 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <string>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "storage/url.h"
@@ -22,21 +25,31 @@ inline std::string FindLeadingUrl(const std::string& input) {
   return input;
 }
 
+// Returns the longest path that exists and that `text` starts with before a comma or its end, or
+// else the text before the first comma.
+inline std::string FindLeadingPath(std::string_view text) {
+  std::string path(text.substr(0, text.find(',')));
+  for (size_t end = path.size(); end < text.size();) {
+    const size_t previous_end = std::exchange(end, std::min(text.find(',', end + 1), text.size()));
+    const std::string candidate(text.substr(0, end));
+    const size_t name_start = candidate.rfind('/') + 1;
+    // In these cases, no longer path exists either.
+    if (end >= PATH_MAX || end - name_start > NAME_MAX ||
+        (name_start > previous_end && access(candidate.substr(0, name_start).c_str(), F_OK) != 0)) {
+      break;
+    }
+    if (access(candidate.c_str(), F_OK) == 0) path = candidate;
+  }
+  return path;
+}
+
 // Returns the lanes of an `--input` value. A path that exists is never split at its commas.
 inline std::vector<std::string> SplitLanePaths(const std::string& input) {
   std::vector<std::string> paths;
   for (size_t start = 0; start <= input.size(); start += paths.back().size() + 1) {
-    std::string path = input.substr(start, PATH_MAX);
-    if (IsUrl(path)) {
-      paths.push_back(FindLeadingUrl(input.substr(start)));
-      continue;
-    }
-    if (path.find(',') == std::string::npos)
-      path = input.substr(start, input.find(',', start) - start);
-    while (path.find(',') != std::string::npos && access(path.c_str(), F_OK) != 0) {
-      path.resize(path.rfind(','));
-    }
-    paths.push_back(std::move(path));
+    const std::string_view text = std::string_view(input).substr(start);
+    paths.push_back(IsUrl(input.substr(start, PATH_MAX)) ? FindLeadingUrl(std::string(text))
+                                                         : FindLeadingPath(text));
   }
   return paths;
 }

@@ -1,5 +1,7 @@
 #include "genomics/reads/lane_spool.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "base/spool_file.h"
@@ -72,13 +74,16 @@ absl::Status LaneSpool::WriteChunks(size_t remaining_count) {
 }
 
 absl::Status LaneSpool::WriteChunk(Chunk& chunk) {
-  if (!file_.fd.IsValid() || file_bytes_ >= kMaxFileBytes) {
+  const SharedBytes bytes = reader_.IsGzip() ? chunk.content : ShareString(chunk.gzip_member.get());
+  rlimit size_limit{};
+  getrlimit(RLIMIT_FSIZE, &size_limit);
+  if (!file_.fd.IsValid() || file_bytes_ >= kMaxFileBytes ||
+      file_bytes_ + bytes.bytes.size() > size_limit.rlim_cur) {
     FF_ASSIGN_OR_RETURN(file_, RetryWhileDaemonIsDown(kDaemonTimeout, stop_token_,
                                                       [this] { return job_files_.CreateFile(); }));
     SetMinFreeDiskBytes(file_.min_free_disk_bytes);
     file_bytes_ = 0;
   }
-  const SharedBytes bytes = reader_.IsGzip() ? chunk.content : ShareString(chunk.gzip_member.get());
   *chunk.extent.mutable_file() = file_.name;
   chunk.extent.set_offset(file_bytes_);
   chunk.extent.set_size_bytes(bytes.bytes.size());
