@@ -257,7 +257,7 @@ void AddRemovalCommands(CLI::App& app) {
   builder.AddForkCommand("kill", "End a job, or a fork's clones; committed results stay",
                          [](const AdminClient& client, const ForkArguments& arguments) {
                            const std::string& id = arguments.fork_id;
-                           return HasJobIdPrefix(id) ? KillJob(id) : client.KillFork(id);
+                           return HasJobIdPrefix(id) ? KillJob(id) : KillForkAndJob(client, id);
                          });
   builder.AddForkCommand("remove", "End a job or a fork, and delete its record, results and logs",
                          [](const AdminClient& client, const ForkArguments& arguments) {

@@ -11,6 +11,7 @@
 #include "cli/pool_locator.h"
 #include "cli/result_download.h"
 #include "protocol/job_id.h"
+#include "store/fork_state.h"
 
 namespace flockfork {
 namespace {
@@ -55,6 +56,23 @@ absl::StatusOr<proto::JobRecord> CallForJob(const std::string& id_prefix, Operat
   return std::invoke(operation, client, job_ids.empty() ? id_prefix : job_ids[0]);
 }
 
+absl::Status CheckFence(const proto::JobRecord& job, const char* outcome) {
+  if (job.fence_error().empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "job %s %s, but %s%s", job.summary().job_id(), outcome, job.fence_error(),
+      job.summary().is_detached() ? ""
+                                  : "; its `flockfork map` ends if it reaches the pool again"));
+}
+
+absl::Status RemoveLastFork(const AdminClient& client, const JobSummary& job) {
+  const auto fork = client.InspectFork(job.fork_id());
+  if (absl::IsNotFound(fork.status())) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(fork.status());
+  // The job's owner has chosen the ID, and root could remove any fork.
+  return fork->record().owner_uid() == GetJobOwner(job.job_id()) ? client.RemoveFork(job.fork_id())
+                                                                 : absl::OkStatus();
+}
+
 Json DescribeJob(const JobSummary& job) {
   constexpr std::array kPriorityNames = {"low", "normal", "high"};
   Json row;
@@ -71,6 +89,10 @@ Json DescribeJob(const JobSummary& job) {
   row["fork_id"] = job.fork_id();
   row["read_count"] = job.read_count();
   row["cpu_seconds"] = std::round(static_cast<double>(job.cpu_us()) / 1e3) / 1e3;
+  // The pool has found the output of a `map` that could not report its last state.
+  if (job.state() == JobSummary::SUCCEEDED && job.read_count() == 0 && job.cpu_us() == 0) {
+    row["read_count"] = row["cpu_seconds"] = nullptr;
+  }
   row["submitted_at"] = FormatTime(job.submitted_unix_us());
   row["started_at"] = FormatTime(job.started_unix_us());
   row["finished_at"] = FormatTime(job.finished_unix_us());
@@ -157,18 +179,35 @@ std::string RenderJobReport(const proto::JobRecord& job) {
 }
 
 absl::Status KillJob(const std::string& job_id) {
-  return CallForJob(job_id, &JobClient::KillJob).status();
+  FF_ASSIGN_OR_RETURN(const proto::JobRecord job, CallForJob(job_id, &JobClient::KillJob));
+  return CheckFence(job, "has been told to end");
+}
+
+absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_id) {
+  FF_RETURN_IF_ERROR(client.KillFork(fork_id));
+  const auto fork = client.InspectFork(fork_id);
+  if (absl::IsNotFound(fork.status())) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(fork.status());
+  if (!fork->record().has_task_queue_host() || IsKilledByRequest(fork->record()))
+    return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const JobClient job_client, ConnectToJobs());
+  FF_ASSIGN_OR_RETURN(
+      const std::vector<std::string> jobs,
+      job_client.ListJobs(GetJobStateBit(JobSummary::QUEUED) | GetJobStateBit(JobSummary::RUNNING) |
+                          GetJobStateBit(JobSummary::UNKNOWN)));
+  for (const std::string& entry : jobs) {
+    const JobSummary job = ParseSummary(entry);
+    if (job.fork_id() == fork_id && GetJobOwner(job.job_id()) == fork->record().owner_uid()) {
+      return KillJob(job.job_id());
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RemoveJob(const AdminClient& client, const std::string& job_id) {
   FF_ASSIGN_OR_RETURN(const proto::JobRecord job, CallForJob(job_id, &JobClient::RemoveJob));
-  const auto fork = client.InspectFork(job.summary().fork_id());
-  if (absl::IsNotFound(fork.status())) return absl::OkStatus();
-  FF_RETURN_IF_ERROR(fork.status());
-  // The job's owner has chosen the ID, and root could remove any fork.
-  return fork->record().owner_uid() == GetJobOwner(job.summary().job_id())
-             ? client.RemoveFork(job.summary().fork_id())
-             : absl::OkStatus();
+  FF_RETURN_IF_ERROR(RemoveLastFork(client, job.summary()));
+  return CheckFence(job, "has been removed");
 }
 
 void AddJobCommands(CLI::App& app) {

@@ -15,6 +15,8 @@ absl::Status PrintJobLogs(const AdminClient& client, const proto::JobRecord& job
 std::string RenderJobReport(const proto::JobRecord& job);
 absl::Status KillJob(const std::string& job_id);
 // Also removes the job's last fork.
+// Also kills the job that would replace the fork, if that has already ended by a fault.
+absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_id);
 absl::Status RemoveJob(const AdminClient& client, const std::string& job_id);
 
 }  // namespace flockfork

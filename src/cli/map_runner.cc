@@ -9,6 +9,7 @@
 #include "cli/clone_hosts.h"
 #include "cli/pool_locator.h"
 #include "genomics/lanes/lane_paths.h"
+#include "map/detached/shared_paths.h"
 #include "map/detached/submission.h"
 #include "map/job/direct_access.h"
 #include "map/job/job_paths.h"
@@ -16,8 +17,10 @@
 #include "map/parent/suspended_program.h"
 #include "map/record/store_outage.h"
 #include "map/resident/resident_parent.h"
+#include "output/output_path.h"
 #include "protocol/guest_protocol.h"
 #include "protocol/job_id.h"
+#include "storage/destination.h"
 #include "storage/url.h"
 
 namespace flockfork {
@@ -93,12 +96,27 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
   return parent;
 }
 
+// Returns an empty message unless `path` is for a regular file.
+proto::EarlierFile DescribeEarlierFile(const std::string& path) {
+  proto::EarlierFile file;
+  if (path.empty() || IsUrl(path) || IsStreamOutput(path)) return file;
+  if (const auto job_path = DescribeJobPath(ResolveOutputPath(path).value_or(path));
+      job_path.ok()) {
+    *file.mutable_path() = *job_path;
+    file.set_version(ReadPathVersion(path));
+  }
+  return file;
+}
+
 absl::StatusOr<int> RunAttachedJob(MapArguments& arguments, const HostLocation& host) {
   FF_RETURN_IF_ERROR(CheckArguments(arguments, host));
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CheckDirectAccess(arguments.options, client, host.guest_socket_path));
   return RunMapJob(
       arguments.options, std::move(client), [&]() -> absl::StatusOr<std::shared_ptr<JobParent>> {
+        const MapOptions& options = arguments.options;  // Its paths have been checked by now.
+        options.recorder->RecordEarlierFiles(DescribeEarlierFile(options.output_path),
+                                             DescribeEarlierFile(options.report_path));
         FF_ASSIGN_OR_RETURN(std::shared_ptr<JobParent> parent, CreateParent(arguments, host));
         RaiseDescriptorLimit();  // Every lane stays open. The program keeps the caller's limit.
         return AddStoreOutageRetry(std::move(parent), MakeOutageRetry(arguments));

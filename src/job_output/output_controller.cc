@@ -25,10 +25,13 @@ uint64_t CountStoredBytes(const proto::TaskSummary& summary) {
   return CountChunkBytes(summary.output()) + CountChunkBytes(summary.details());
 }
 
-SharedSummary CopyRuns(const proto::TaskSummary& summary) {
+SharedSummary CopyRuns(const proto::TaskSummary& summary, bool keeps_details) {
   const auto copy = std::make_shared<proto::TaskSummary>();
   copy->set_host(summary.host());
-  if (!summary.runs().runs().empty()) *copy->mutable_file() = summary.file();
+  if (keeps_details) *copy->mutable_details() = summary.details();
+  if (!summary.runs().runs().empty() || copy->details().has_file()) {
+    *copy->mutable_file() = summary.file();
+  }
   *copy->mutable_runs() = summary.runs();
   return copy;
 }
@@ -77,7 +80,11 @@ void OutputController::StartOperations() {
   if (!is_destination_busy_) restart_cause_.has_value() ? StartRestart() : StartAppend();
   StartLoads();
   StartWrites();
-  if (has_last_task_ && appended_count_ == outputs_.size() && !is_destination_busy_) FinishOutput();
+  StartFileReload();
+  if (has_last_task_ && appended_count_ == outputs_.size() && !is_destination_busy_ &&
+      !reload_index_.has_value()) {
+    FinishOutput();
+  }
 }
 
 void OutputController::StartAlignTask(size_t index) {
@@ -176,6 +183,25 @@ void OutputController::StartAppend() {
   io_.AppendOutput(std::move(**loads_.extract(load).mapped()), on_finish);
 }
 
+void OutputController::StartFileReload() {
+  if (!shuffle_.has_value() || !reload_index_.has_value() || is_reloading_ ||
+      outputs_[*reload_index_].state != Producer::kAvailable) {
+    return;
+  }
+  is_reloading_ = true;
+  const auto on_finish = [this, index = *reload_index_, reload_count = reload_count_,
+                          start_time = losses_.GetTime()](const SharedSummary& report) {
+    is_reloading_ = false;
+    if (report->has_failure()) {
+      HandleFailure(*report, start_time);
+    } else if (reload_count == reload_count_) {
+      reload_index_ = index + 1 < GetTaskCount() ? std::optional(index + 1) : std::nullopt;
+    }
+    StartOperations();
+  };
+  io_.ReloadTaskFiles(*reload_index_, outputs_[*reload_index_].summary, on_finish);
+}
+
 void OutputController::StartWrites() {
   while (auto write = parts_.has_value() ? parts_->StartWrite() : std::nullopt) {
     const auto on_finish = [this, part_index = write->request.part_index(),
@@ -222,7 +248,8 @@ void OutputController::FinishOutput() {
   const auto on_finish = [this, start_time = losses_.GetTime()](const SharedSummary& summary) {
     is_destination_busy_ = false;
     if (summary->failure().is_upload_lost()) return ReplaceUpload(summary->failure());
-    is_complete_ = !summary->has_failure() && !restart_cause_.has_value();
+    is_complete_ =
+        !summary->has_failure() && !restart_cause_.has_value() && !reload_index_.has_value();
     if (summary->has_failure()) HandleFailure(*summary, start_time);
     StartOperations();
   };
@@ -241,6 +268,12 @@ void OutputController::HandleResult(size_t index, SharedSummary summary) {
   loads_.erase(index);
   if (has_other_records && shuffle_.has_value()) DiscardRanges(index);
   if (has_other_bytes) DiscardWrittenBytes(index);
+  if (options_.has_task_files && HasRuns(index) && index < appended_count_ &&
+      (has_other_records || !options_.has_piped_task_files)) {
+    reload_index_ = 0;
+    ++reload_count_;
+    FindMissingOutputs();
+  }
 }
 
 void OutputController::HandleFailure(const proto::TaskSummary& report, uint64_t start_time) {
@@ -287,8 +320,8 @@ void OutputController::FindMissingOutputs() {
     }
   };
   add_missing(written_count_, outputs_.size());
-  const bool needs_runs =
-      !shuffle_.has_value() || !missing_indexes_.empty() || running_merge_count_ > 0;
+  const bool needs_runs = !shuffle_.has_value() || !missing_indexes_.empty() ||
+                          running_merge_count_ > 0 || reload_index_.has_value();
   if (options_.is_sorted && needs_runs) add_missing(0, GetTaskCount());
 }
 
@@ -305,7 +338,7 @@ void OutputController::ReleaseWrittenOutputs() {
   for (; written_count_ < end_index; ++written_count_) {
     const size_t index = written_count_;
     if (HasRuns(index)) {
-      outputs_[index].summary = CopyRuns(*outputs_[index].summary);
+      outputs_[index].summary = CopyRuns(*outputs_[index].summary, options_.has_task_files);
       continue;
     }
     missing_indexes_.erase(index);

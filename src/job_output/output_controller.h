@@ -16,6 +16,10 @@ struct OutputOptions {
   uint64_t max_unwritten_bytes = 1;
   // For the written outputs whose files stay, so that a new staging file needs no new runs.
   uint64_t max_retained_bytes = 0;
+  // The details of a sorted job's tasks have files, which must come from the output's runs.
+  bool has_task_files = false;
+  // They cannot be replaced, so a repeated task with the same records counts as equal.
+  bool has_piped_task_files = false;
 };
 
 // A sans-IO state machine that takes a job's alignment tasks to its complete output. It handles
@@ -63,6 +67,7 @@ class OutputController {
   void StartMergeTask(size_t index);
   void StartLoads();
   void StartAppend();
+  void StartFileReload();
   void StartWrites();
   void StartRestart();
   void FinishOutput();
@@ -104,6 +109,10 @@ class OutputController {
   size_t written_count_ = 0;
   std::map<size_t, std::shared_ptr<std::optional<LoadedOutput>>>
       loads_;  // Empty while in progress.
+  // The next task of a pass of ReloadTaskFiles. Unset while the files are those of the last runs.
+  std::optional<size_t> reload_index_;
+  uint64_t reload_count_ = 0;
+  bool is_reloading_ = false;
   bool is_destination_busy_ = false;
   uint64_t restart_count_ = 0;
   int lost_upload_count_ = 0;

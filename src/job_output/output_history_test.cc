@@ -22,6 +22,7 @@ void DrawJob(SimulatedPool& pool) {
                   .max_running_cost = 1 + pool.DrawNumber(6),
                   .max_unwritten_bytes = 1 + pool.DrawNumber(200),
                   .max_retained_bytes = pool.DrawNumber(200)};
+  pool.options.has_task_files = pool.options.is_sorted && pool.task_count % 2 == 0;
   if (pool.DrawNumber(3) == 0) return;
   pool.options.part_limits = {.alignment_bytes = 1 + pool.DrawNumber(16),
                               .min_bytes = 1 + pool.DrawNumber(60)};
@@ -69,6 +70,10 @@ void FinishAndCheckJob(SimulatedPool& pool) {
   }
   if (pool.options.is_sorted) std::ranges::sort(expected_records);
   ASSERT_TRUE(records == expected_records);
+  for (size_t index = 0; pool.options.has_task_files && index < pool.task_count; ++index) {
+    ASSERT_EQ(pool.file_checksums.at(index),
+              SimulatedPool::ComputeChecksum(SimulatedPool::MakeRecords(index, variants[index])));
+  }
   ASSERT_TRUE(pool.restart_count == 0 || !pool.is_deterministic);
 }
 

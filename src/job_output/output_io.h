@@ -49,6 +49,11 @@ class OutputIo {
   // Fills `output`, which has its `index`, `summary` and `has_bytes`.
   virtual void LoadOutput(LoadedOutput output, std::function<void(LoadedOutput)> on_finish) = 0;
 
+  // Loads the details of an appended alignment task, and passes its files on again. A pass over all
+  // tasks starts with index 0, and replaces their earlier files. `on_finish` gets any failure.
+  virtual void ReloadTaskFiles(size_t task_index, SharedSummary summary,
+                               SummaryCallback on_finish) = 0;
+
   // At most one of the next three operations is in progress.
 
   // Takes the outputs in their order. Gives the bytes that precede those of `output`, such as the

@@ -39,6 +39,14 @@ class SimulatedPool final : private OutputIo {
     return records;
   }
 
+  static uint64_t ComputeChecksum(const Records& records) {
+    uint64_t checksum = 0;
+    for (const SimulatedRecord& record : records) {
+      checksum += std::hash<std::string_view>()(ViewBytes(record));
+    }
+    return checksum;
+  }
+
   // Ends the previous controller, as in a crash.
   void StartController() {
     events_.clear();
@@ -46,6 +54,7 @@ class SimulatedPool final : private OutputIo {
     recovered_results_ = logged_results_;
     added_task_count_ = appended_count_ = 0;
     released_task_indexes_.clear();
+    file_checksums.clear();
     is_destination_busy_ = false;
     staging_file_ = std::make_shared<StagingFile>();
   }
@@ -97,6 +106,7 @@ class SimulatedPool final : private OutputIo {
   size_t merge_run_count = 0;
   size_t restart_count = 0;
   size_t max_merge_request_bytes = 0;
+  std::vector<uint64_t> file_checksums;  // Of the run of each task whose files are used.
 
  private:
   struct File {
@@ -178,14 +188,6 @@ class SimulatedPool final : private OutputIo {
     return bytes;
   }
 
-  static uint64_t ComputeChecksum(const Records& records) {
-    uint64_t checksum = 0;
-    for (const SimulatedRecord& record : records) {
-      checksum += std::hash<std::string_view>()(ViewBytes(record));
-    }
-    return checksum;
-  }
-
   void SetReadPolicy(const proto::ReadPolicy& /*policy*/) override {}
   void ExcludeWorker(uint64_t worker_id) override {
     if (worker_id >= first_worker_id_) excluded_worker_ids_.insert(worker_id);
@@ -198,6 +200,7 @@ class SimulatedPool final : private OutputIo {
       const Records records = MakeRecords(task_index, is_deterministic ? 0 : DrawNumber(3));
       if (!options.is_sorted) return StoreOutput(records, summary);
       CreateFile(ViewBytes(records), summary);
+      *summary.mutable_details()->mutable_file() = summary.file();
       if (!records.empty()) summary.mutable_runs()->add_runs();
       for (const SimulatedRecord& record : records) summary.mutable_runs()->add_samples(record.key);
       summary.mutable_runs()->set_checksum(ComputeChecksum(records));
@@ -276,6 +279,20 @@ class SimulatedPool final : private OutputIo {
     });
   }
 
+  void ReloadTaskFiles(size_t task_index, SharedSummary summary,
+                       SummaryCallback on_finish) override {
+    events_.emplace_back([=, this] {
+      proto::TaskSummary report;
+      ReadBytes(summary->details(), report);
+      if (!report.has_failure()) {
+        if (task_index == 0) file_checksums.clear();
+        FF_CHECK(task_index == file_checksums.size());
+        file_checksums.push_back(summary->runs().checksum());
+      }
+      DeliverSummary(std::move(report), on_finish);
+    });
+  }
+
   void UseDestination(const std::function<void()>& finish) {
     FF_CHECK(!std::exchange(is_destination_busy_, true));
     events_.emplace_back([=, this] {
@@ -288,6 +305,8 @@ class SimulatedPool final : private OutputIo {
 
   void AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) override {
     FF_CHECK(output.index == appended_count_++);
+    if (output.index < GetFirstWrittenIndex())
+      file_checksums.push_back(output.summary->runs().checksum());
     UseDestination([=, this] {
       const std::string literal(output.index == GetFirstWrittenIndex() ? kHeader : "");
       if (output.has_bytes) staging_file_->tail.append(literal).append(output.bytes);

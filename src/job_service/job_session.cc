@@ -10,6 +10,7 @@
 #include "job_service/job_submission.h"
 #include "job_service/records/host_call.h"
 #include "job_service/records/job_fork.h"
+#include "proto/storage.pb.h"
 
 namespace flockfork {
 namespace {
@@ -21,6 +22,22 @@ constexpr Duration kMaxReadInterval = 500ms;
 constexpr Duration kNotifyTimeout = 500ms;
 constexpr Duration kMaxClockOffset = 24h;
 constexpr size_t kMaxSummaryBytes = size_t{64} << 10;
+
+// Returns how long the `map` of a killed job has to end it. The pool's own cleanup is the faster
+// way only if `map` does not react, and if it can tell the job's outcome.
+Duration GetSubmitterTimeout(const proto::JobRecord& record) {
+  const proto::JobArtifacts& artifacts = record.artifacts();
+  proto::Destination destination;
+  destination.ParseFromString(artifacts.destination());
+  const bool can_fence = !artifacts.may_commit() ||
+                         (destination.has_shared_file() && !record.process_credentials().empty());
+  return can_fence && !artifacts.is_discarding() ? 2s : 20s;
+}
+
+bool WaitsForSubmitter(const proto::JobRecord& record) {
+  return !record.summary().is_detached() && record.has_ending_state() &&
+         !record.is_submitter_replaced();
+}
 
 class JobSession {
  public:
@@ -50,7 +67,7 @@ class JobSession {
       case JobCall::INSPECT:
         return SendRecord().status();
       case JobCall::WAIT:
-        return WaitUntilFinal();
+        return WaitUntilFinal(/*is_kill=*/false).status();
       case JobCall::KILL:
         return KillJob();
       case JobCall::REMOVE:
@@ -93,6 +110,7 @@ class JobSession {
   absl::Status AttachJob() const {
     FF_ASSIGN_OR_RETURN(proto::JobRecord record, MakeNewRecord());
     record.set_controller_host_name(context_.GetHostName());
+    record.set_submitter_host_name(context_.GetHostName());
     if (caller_.container_id.empty() && !host_.GetOptions().requires_slurm_allocation) {
       record.set_process_credentials(
           ReadSubmitterCredentials(caller_.connection_fd, caller_.peer).value_or(""));
@@ -124,10 +142,14 @@ class JobSession {
     return record;
   }
 
-  absl::Status WaitUntilFinal() const {
+  absl::StatusOr<proto::JobRecord> WaitUntilFinal(bool is_kill) const {
     for (const TimePoint start_time = Clock::now();;) {
-      FF_ASSIGN_OR_RETURN(const proto::JobRecord record, SendRecord());
-      if (IsFinalJobState(record.summary().state())) return absl::OkStatus();
+      FF_ASSIGN_OR_RETURN(proto::JobRecord record, SendRecord());
+      if (IsFinalJobState(record.summary().state())) return record;
+      if (is_kill && WaitsForSubmitter(record) &&
+          Clock::now() >= start_time + GetSubmitterTimeout(record)) {
+        FF_RETURN_IF_ERROR(TakeOverFromSubmitter());
+      }
       const Duration interval =
           std::clamp((Clock::now() - start_time) / 20, kMinReadInterval, kMaxReadInterval);
       if (WaitForFdEvents(caller_.connection_fd, POLLIN, Clock::now() + interval)) {
@@ -136,24 +158,58 @@ class JobSession {
     }
   }
 
+  absl::Status TakeOverFromSubmitter() const {
+    const auto replace_submitter = [](StoredJob& job) {
+      if (WaitsForSubmitter(job.record)) ReplaceSubmitter(job, GetUnixMicroseconds());
+      return absl::OkStatus();
+    };
+    FF_RETURN_IF_ERROR(
+        JobStore(context_.etcd)
+            .UpdateJob(GetJobId(), /*lease_id=*/0, replace_submitter, GetEtcdDeadline())
+            .status());
+    host_.GetScheduler().WakeScheduler();
+    return absl::OkStatus();
+  }
+
+  // The last record that it sends tells the client whether the output is fenced.
   absl::Status KillJob() const {
-    FF_ASSIGN_OR_RETURN(const proto::JobRecord record, SendRecord());
-    if (IsFinalJobState(record.summary().state())) return absl::OkStatus();
+    FF_ASSIGN_OR_RETURN(proto::JobRecord record, SendRecord());
+    const proto::JobSummary::State state = record.summary().state();
+    const bool may_have_submitter = !record.summary().is_detached() &&
+                                    (!IsFinalJobState(state) || record.is_submitter_replaced() ||
+                                     state == proto::JobSummary::UNKNOWN);
+    if (IsFinalJobState(state) && !may_have_submitter) return absl::OkStatus();
     spdlog::info("job_id={} killed by uid {}", GetJobId(), caller_.peer.uid);
+    JobStore store(context_.etcd);
+    if (may_have_submitter) FF_RETURN_IF_ERROR(store.PutKillRequest(GetJobId(), GetEtcdDeadline()));
+    FF_RETURN_IF_ERROR(RequestKill(record));
+    FF_ASSIGN_OR_RETURN(record, WaitUntilFinal(/*is_kill=*/true));
+    if (may_have_submitter && !record.is_submitter_replaced() &&
+        record.summary().state() != proto::JobSummary::UNKNOWN) {
+      store.DeleteKillRequest(GetJobId(), GetEtcdDeadline()).IgnoreError();  // It also expires.
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status RequestKill(const proto::JobRecord& record) const {
     const ReplicatedFiles files(context_);
     const absl::StatusOr<proto::ReplicatedFile> secret_file =
         record.has_secret_spec() ? files.FindFile(GetSecretSpecName(GetJobId()))
                                  : proto::ReplicatedFile();
-    const auto request_end = [this](StoredJob& job) {
-      if (job.revision == 0) return MakeJobNotFoundError(GetJobId());
-      RequestJobEnd(job, proto::JobSummary::KILLED, kJobKillReason, GetUnixMicroseconds());
+    const auto request_end = [](StoredJob& job) {
+      if (job.revision != 0) {
+        RequestJobEnd(job, proto::JobSummary::KILLED, kJobKillReason, GetUnixMicroseconds());
+      }
       return absl::OkStatus();
     };
     FF_ASSIGN_OR_RETURN(const StoredJob job,
                         JobStore(context_.etcd)
                             .UpdateJob(GetJobId(), /*lease_id=*/0, request_end, GetEtcdDeadline()));
+    if (job.revision == 0) return absl::OkStatus();  // It is archived or removed.
     if (job.IsFinal()) {
       if (secret_file.ok()) files.DeleteReplicasIfUnlisted(*secret_file);
+      // Its fork can still await the confirmation.
+      if (job.record.summary().state() == proto::JobSummary::SUCCEEDED) return absl::OkStatus();
     } else {
       CallHost(context_, job.record.controller_host_name(),
                &proto::JobHosts::Stub::NotifyController, MakeJobReference(GetJobId()),
@@ -161,9 +217,7 @@ class JobSession {
           .IgnoreError();
       host_.GetScheduler().WakeScheduler();
     }
-    FF_RETURN_IF_ERROR(
-        KillJobFork(context_.etcd, job.record.summary(), proto::ForkRecord::KILL_REQUEST));
-    return WaitUntilFinal();
+    return KillJobFork(context_.etcd, job.record.summary(), proto::ForkRecord::KILL_REQUEST);
   }
 
   JobHost& host_;

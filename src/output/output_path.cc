@@ -21,7 +21,6 @@ namespace {
 
 // These include the access control list.
 bool CopyExtendedAttributes(int source_fd, int target_fd) {
-  fremovexattr(target_fd, "system.posix_acl_access");  // Inherited from the directory.
   std::string names(XATTR_LIST_MAX, '\0');
   if (flistxattr(source_fd, names.data(), names.size()) < 0) return errno == ENOTSUP;
   std::string value(XATTR_SIZE_MAX, '\0');
@@ -33,13 +32,6 @@ bool CopyExtendedAttributes(int source_fd, int target_fd) {
     }
   }
   return true;
-}
-
-// Sets errno on failure.
-bool SynchronizeDirectory(const std::string& path) {
-  // A directory that cannot be read cannot be synchronized either.
-  const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return !directory.IsValid() || fsync(directory.Get()) == 0;
 }
 
 struct Replacement {
@@ -90,6 +82,12 @@ std::string& GetTemporaryNameTag() {
 }
 
 }  // namespace
+
+bool SynchronizeDirectory(const std::string& path) {
+  const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A directory that cannot be read cannot be synchronized either.
+  return directory.IsValid() ? fsync(directory.Get()) == 0 : errno == EACCES || errno == ENOENT;
+}
 
 void SetTemporaryNameTag(const std::string& tag) { GetTemporaryNameTag() = tag; }
 
@@ -158,8 +156,11 @@ absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd) {
   if (fchown(target_fd, status.stx_uid, status.stx_gid) != 0) {
     return make_refusal("this user cannot give a new file its owner and group");
   }
+  fremovexattr(target_fd, "system.posix_acl_access");  // Inherited from the directory.
+  // Without the ACL, the mode could grant too much. But chmod(2) can reset an NFSv4 ACL.
   if (!CopyExtendedAttributes(fd.Get(), target_fd) ||
-      fchmod(target_fd, status.stx_mode & ACCESSPERMS) != 0) {
+      fchmod(target_fd, status.stx_mode & ACCESSPERMS) != 0 ||
+      !CopyExtendedAttributes(fd.Get(), target_fd)) {
     return make_refusal("its mode or extended attributes cannot be copied");
   }
   return status.stx_nlink > 1 ? make_refusal("it has further hard links") : absl::OkStatus();
@@ -167,17 +168,69 @@ absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd) {
 
 absl::Status ReplaceFile(const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
-                         const std::vector<std::string>& index_paths) {
+                         const std::vector<std::string>& index_paths,
+                         const std::filesystem::path& backup_directory) {
   Replacement replacement{temporary_path, path, path.parent_path()};
   for (const std::filesystem::path index_path : index_paths) {
     if (std::error_code error; !exists(symlink_status(index_path, error))) continue;
-    replacement.index_renames.emplace_back(index_path,
-                                           index_path.parent_path() / GenerateHiddenName());
+    const bool is_beside_file =
+        !backup_directory.empty() && index_path.parent_path() == path.parent_path();
+    replacement.index_renames.emplace_back(
+        index_path, is_beside_file ? backup_directory / index_path.filename()
+                                   : index_path.parent_path() / GenerateHiddenName());
   }
   const bool has_index = !replacement.index_renames.empty();
   return absl::ErrnoToStatus(has_index ? ApplyInChild(replacement) : ApplyReplacement(replacement),
                              absl::StrCat("cannot save output ", path.string(),
                                           has_index ? ", or delete its outdated index" : ""));
+}
+
+std::vector<std::filesystem::path> ListEntries(const std::filesystem::path& directory,
+                                               std::error_code& error) {
+  std::vector<std::filesystem::path> paths;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error == std::errc::no_such_file_or_directory) error.clear();
+  return paths;
+}
+
+absl::Status MoveEntriesToParent(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (const std::filesystem::path& path : ListEntries(directory, error)) {
+    const std::filesystem::path new_path = directory.parent_path() / path.filename();
+    if (rename(path.c_str(), new_path.c_str()) != 0 && errno != ENOENT) {
+      return MakeErrnoError("cannot create %s", new_path.native());
+    }
+  }
+  if (!error && (rmdir(directory.c_str()) == 0 || errno == ENOENT) &&
+      SynchronizeDirectory(directory.parent_path())) {
+    return absl::OkStatus();
+  }
+  return absl::ErrnoToStatus(error ? error.value() : errno, "cannot empty " + directory.native());
+}
+
+std::string ReadPathVersion(const std::filesystem::path& path) {
+  const absl::StatusOr<struct statx> status =
+      ReadCurrentStatus(ResolveOutputPath(path).value_or(path));
+  if (!status.ok()) return absl::IsNotFound(status.status()) ? "" : "unreadable";
+  return absl::StrCat(status->stx_ino, " ", status->stx_mtime.tv_sec, " ",
+                      status->stx_mtime.tv_nsec);
+}
+
+absl::StatusOr<struct statx> ReadCurrentStatus(const std::filesystem::path& path) {
+  // NFS revalidates the names in a directory when that is opened. FUSE revalidates a name that is
+  // about to be created, and the link to a directory then always fails.
+  const std::filesystem::path directory = path.parent_path();
+  const UniqueFd directory_fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::ignore = link(directory.c_str(), path.c_str());
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC,
+            STATX_BASIC_STATS | STATX_BTIME, &status) == 0) {
+    return status;
+  }
+  return MakeErrnoError("cannot inspect %s", path.native());
 }
 
 }  // namespace flockfork

@@ -1,6 +1,8 @@
 // Gives a file that is written under a temporary name the effect of a shell's `> path`.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -34,10 +36,31 @@ std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 // `path` is not writable, or if a rename over it would change more than its contents.
 absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd);
 
+// Sets errno on failure. Async-signal-safe.
+bool SynchronizeDirectory(const std::string& path);
+
 // Durably renames `temporary_path` to `path`, and deletes `index_paths` just before. Once the first
-// entry has changed, the death of the calling process does not stop the replacement.
+// entry has changed, the death of the calling process does not stop the replacement. Until the
+// rename, the indexes beside `path` are in `backup_directory`, unless that is empty.
 absl::Status ReplaceFile(const std::filesystem::path& temporary_path,
                          const std::filesystem::path& path,
-                         const std::vector<std::string>& index_paths);
+                         const std::vector<std::string>& index_paths,
+                         const std::filesystem::path& backup_directory = {});
+
+// Returns the entries of `directory`, or none if that is absent.
+std::vector<std::filesystem::path> ListEntries(const std::filesystem::path& directory,
+                                               std::error_code& error);
+
+// Durably moves the entries of `directory` to its parent, and deletes it. Can be repeated, also
+// concurrently.
+absl::Status MoveEntriesToParent(const std::filesystem::path& directory);
+
+// Returns a text that changes when the file at `path` is replaced or written. It is empty if there
+// is none.
+std::string ReadPathVersion(const std::filesystem::path& path);
+
+// Like statx(2) without following a link, but past the caches of a network file system's client.
+// Returns NotFound if `path` is absent.
+absl::StatusOr<struct statx> ReadCurrentStatus(const std::filesystem::path& path);
 
 }  // namespace flockfork

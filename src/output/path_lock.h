@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "output/output_file.h"
 
 namespace flockfork {
 
@@ -16,7 +17,11 @@ absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path);
 // the suffix that it has added.
 absl::StatusOr<std::string> RenameToStaleName(const std::string& path);
 
-// Renames a regular file at `path` with RenameToStaleName, and says so on standard error.
-absl::Status RenameEarlierFile(const std::filesystem::path& path);
+// Durably does `rename`, whose file has `inode`. A file that is or appears at its path becomes
+// NAME.stale[.N], which it says on standard error. That file passes through `transit_directory`,
+// which is deleted at the end. So the call can be repeated, also concurrently, and then moves no
+// later file.
+absl::Status RenameKeepingEarlierFile(const PendingRename& rename, uint64_t inode,
+                                      const std::filesystem::path& transit_directory);
 
 }  // namespace flockfork

@@ -214,27 +214,15 @@ absl::Status AbortDestination(const proto::Destination& destination, const Stora
   return FinishDestination(OpenStorage(destination, access)->DeleteParts(), destination);
 }
 
-absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination& destination,
-                                                       uint64_t epoch,
-                                                       const StorageAccess& access) {
-  proto::Destination successor = destination;
-  successor.set_epoch(epoch);
-  FF_RETURN_IF_ERROR(
-      AddUrl(OpenStorage(destination, access)->TransferParts(successor), destination.name()));
-  return successor;
+absl::Status SealDestination(proto::Destination& destination) {
+  return destination.has_shared_file() ? SealSharedOutput(destination) : absl::OkStatus();
 }
 
 absl::StatusOr<bool> FenceDestination(const proto::Destination& destination,
                                       const StorageAccess& access) {
   if (destination.storage_case() == proto::Destination::STORAGE_NOT_SET) return false;
-  const auto successor = TakeOverDestination(destination, UINT64_MAX, access);
-  if (successor.ok()) {
-    FF_RETURN_IF_ERROR(AbortDestination(*successor, access));
-    return false;
-  }
-  const bool is_published = absl::IsAlreadyExists(successor.status());
-  if (!is_published && !absl::IsDataLoss(successor.status())) return successor.status();
-  FF_RETURN_IF_ERROR(FinishDestination(absl::OkStatus(), destination));
+  absl::StatusOr<bool> is_published = OpenStorage(destination, access)->FenceParts();
+  FF_RETURN_IF_ERROR(FinishDestination(is_published.status(), destination));
   return is_published;
 }
 

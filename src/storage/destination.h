@@ -60,6 +60,10 @@ absl::Status RepairParts(const proto::Destination& destination,
                          std::vector<proto::PartReceipt>& parts, const PartLoader& load_part,
                          const StorageAccess& access);
 
+// Call it after the last part. It can change `destination`, and FenceDestination recognizes the
+// published output only by the new value.
+absl::Status SealDestination(proto::Destination& destination);
+
 // Publishes the output. `parts` has all parts in their order, and is empty for an empty output. For
 // a file, it first deletes the earlier indexes, and then publishes `index`; an object needs
 // FileStager for that. With `load_part`, it repairs an upload. After an error, only
@@ -68,17 +72,10 @@ absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
                                const StorageAccess& access, const PartLoader& load_part = {});
 
-// Deletes the parts, and makes later writes and commits fail. Does nothing after a commit, and to a
-// file that a later epoch has taken over. With the epoch UINT64_MAX, it overrides every owner.
+// Deletes the parts, and makes later writes and commits fail. Does nothing after a commit.
 absl::Status AbortDestination(const proto::Destination& destination, const StorageAccess& access);
 
-// Returns the destination for `epoch`, which exceeds all earlier ones. Receipts stay valid, and an
-// earlier epoch can no longer change what is published. Errors are AlreadyExists if the output is
-// published, and DataLoss if the caller must begin a new destination, as always for an upload.
-absl::StatusOr<proto::Destination> TakeOverDestination(const proto::Destination& destination,
-                                                       uint64_t epoch, const StorageAccess& access);
-
-// Makes the later writes and commits of every epoch fail, and deletes the parts. Returns whether
+// Makes later writes and commits fail, and deletes the parts. Returns whether
 // the output is published. An error leaves that open.
 absl::StatusOr<bool> FenceDestination(const proto::Destination& destination,
                                       const StorageAccess& access);

@@ -15,8 +15,7 @@ class DestinationStorage {
   virtual absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
                                    const OutputIndex& index) const = 0;
   virtual absl::Status DeleteParts() const = 0;
-  // `successor` is a copy of the destination with the new epoch.
-  virtual absl::Status TransferParts(proto::Destination& successor) const = 0;
+  virtual absl::StatusOr<bool> FenceParts() const = 0;
 };
 
 }  // namespace flockfork

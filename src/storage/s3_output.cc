@@ -102,11 +102,9 @@ class S3Output final : public DestinationStorage {
   }
 
   // An upload has no owner, so only its abort fences the earlier epochs.
-  absl::Status TransferParts(proto::Destination& /*successor*/) const override {
+  absl::StatusOr<bool> FenceParts() const override {
     FF_RETURN_IF_ERROR(DeleteParts());
-    FF_ASSIGN_OR_RETURN(const bool is_published, IsPublished());
-    return is_published ? absl::AlreadyExistsError("it is published")
-                        : absl::DataLossError("its upload has ended without a complete output");
+    return IsPublished();
   }
 
   absl::StatusOr<std::optional<StoredParts>> ListParts() const {

@@ -1,7 +1,7 @@
 #include "storage/shared_output.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -28,6 +28,7 @@ constexpr uint64_t kMaxPartBytes = uint64_t{4} << 30;
 constexpr Duration kWriterTimeout = 2s;
 constexpr Duration kLockPollInterval = 5ms;
 constexpr int kMaxRemovalAttempts = 3;
+constexpr int kMaxRestoreAttempts = 16;  // Exceeds the number of a file's indexes.
 
 bool LockFile(int fd, int16_t type) {
   struct flock lock {
@@ -63,23 +64,13 @@ bool CopyFile(const std::string& path, const std::string& copy_path) {
   return fd.IsValid() && fsync(fd.Get()) == 0;
 }
 
-// Keeps new writers out. Returns whether all earlier ones have finished. A file system without
-// locks relies on every attempt of a part having equal bytes.
-bool RevokeLease(const std::string& path) {
-  const UniqueFd fd(open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
-  if (!fd.IsValid()) return false;
-  const TimePoint deadline = Clock::now() + kWriterTimeout;
-  while (!LockFile(fd.Get(), F_WRLCK) && (errno == EAGAIN || errno == EACCES)) {
+// Repeats `attempt` while it fails, until `deadline`.
+bool RetryUntil(TimePoint deadline, absl::FunctionRef<bool()> attempt) {
+  while (!attempt()) {
     if (Clock::now() >= deadline) return false;
     std::this_thread::sleep_for(kLockPollInterval);
   }
   return true;
-}
-
-void RecordIdentity(const std::string& path, proto::Destination& destination) {
-  const auto [inode, birth_time_ns] = ReadFileIdentity(path);
-  destination.mutable_shared_file()->set_inode(inode);
-  destination.mutable_shared_file()->set_birth_time_ns(birth_time_ns);
 }
 
 class SharedOutput final : public DestinationStorage {
@@ -92,11 +83,11 @@ class SharedOutput final : public DestinationStorage {
 
   absl::Status CreateFiles(proto::Destination& destination) const {
     struct stat status {};
-    if (!CreateFile(GetPath("data"), "") || !CreateLease() ||
-        stat(GetPath("data").c_str(), &status) != 0) {
+    if (!CreateFile(GetPath("data"), "") || mkdir(GetPath("writers").c_str(), S_IRWXU) != 0 ||
+        !CreateFile(GetPath("lease"), "\n") || stat(GetPath("data").c_str(), &status) != 0) {
       return MakeWriteError();
     }
-    RecordIdentity(GetPath("data"), destination);
+    FF_RETURN_IF_ERROR(RecordIdentity(destination, /*is_complete=*/false));
     destination.set_part_alignment_bytes(
         std::clamp<uint64_t>(status.st_blksize, kMinAlignmentBytes, kMaxAlignmentBytes));
     if (access(file_.real_path().c_str(), F_OK) != 0) return absl::OkStatus();
@@ -110,7 +101,17 @@ class SharedOutput final : public DestinationStorage {
     // The directory's name is random, so only the submitter's file system has it.
     const UniqueFd lease(open(GetPath("lease").c_str(), O_RDONLY | O_CLOEXEC));
     if (!lease.IsValid()) return MakeWriteError();
-    const bool is_revoked = !LockFile(lease.Get(), F_RDLCK) && (errno == EAGAIN || errno == EACCES);
+    const bool has_lock = LockFile(lease.Get(), F_RDLCK);
+    const bool is_revoked = !has_lock && (errno == EAGAIN || errno == EACCES);
+    // With `nolock` or `localflock`, a lock succeeds but stays within its host.
+    const bool needs_marker = !has_lock || !HasControllerMount();
+    const std::string marker_path = GetPath("writers") + "/" + GenerateHiddenName();
+    if (needs_marker && !UniqueFd(creat(marker_path.c_str(), 0600)).IsValid()) {
+      return MakeWriteError();
+    }
+    const absl::Cleanup remove_marker = [&] {
+      if (needs_marker) unlink(marker_path.c_str());
+    };
     struct statx status {};
     if (statx(lease.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
       return MakeWriteError();
@@ -124,68 +125,67 @@ class SharedOutput final : public DestinationStorage {
 
   absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
                            const OutputIndex& index) const override {
-    if (access(GetPath("data").c_str(), F_OK) != 0) {
-      return errno == ENOENT ? MakeFenceError() : MakeWriteError();
-    }
     FF_RETURN_IF_ERROR(FenceWriters());
     FF_RETURN_IF_ERROR(FinishDataFile(parts));
     const std::string index_path = GetPath("index") + index.suffix;
-    if (!index.suffix.empty() && !CreateFile(index_path, index.content)) return MakeWriteError();
+    if (!index.suffix.empty() &&
+        (!CreateFile(index_path, index.content) || !SynchronizeDirectory(directory_))) {
+      return MakeWriteError();
+    }
     std::vector<std::string> old_index_paths = ListIndexPaths(file_.real_path());
-    std::ranges::move(ListIndexPaths(file_.given_path()), std::back_inserter(old_index_paths));
-    FF_RETURN_IF_ERROR(ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths));
+    if (file_.given_path() != file_.real_path()) {
+      std::ranges::move(ListIndexPaths(file_.given_path()), std::back_inserter(old_index_paths));
+    }
+    // In there, a successor finds the indexes, and a replaced controller can move none.
+    const std::string backup_directory =
+        GetBackupDirectory(ReadFileIdentity(file_.real_path()).first);
+    if (mkdir(backup_directory.c_str(), S_IRWXU) != 0) return MakeWriteError();
+    FF_RETURN_IF_ERROR(
+        ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths, backup_directory));
     if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path));
     RemoveDirectory().IgnoreError();
     return absl::OkStatus();
   }
 
-  absl::Status DeleteParts() const override {
-    for (const StagedFile& file : ListFiles("data")) {
-      if (file.epoch > epoch_) return absl::OkStatus();
-      // A failure can mean that a successor has just renamed it.
-      if (unlink(file.path.c_str()) != 0 && errno == ENOENT && epoch_ != UINT64_MAX) {
-        return absl::OkStatus();
-      }
+  absl::Status DeleteParts() const override { return FenceParts().status(); }
+
+  absl::StatusOr<bool> FenceParts() const override {
+    FF_RETURN_IF_ERROR(CheckSharedMount(file_.staging_directory()));
+    bool is_unpublished = false;
+    // A copy can take the name of the data between the first two.
+    for (const char* kind : {"data", "copy", "data"}) {
+      const bool is_deleted = unlink(GetPath(kind).c_str()) == 0;
+      if (!is_deleted && errno != ENOENT) return MakeRemovalError(errno);
+      is_unpublished |= is_deleted;
     }
-    return RemoveDirectory();
+    const absl::StatusOr<struct statx> output = ReadCurrentStatus(file_.real_path());
+    if (!output.ok() && !absl::IsNotFound(output.status())) {
+      return absl::UnavailableError(output.status().message());
+    }
+    const bool is_published = !is_unpublished && output.ok() && IsStagedFile(*output);
+    if (is_published) {
+      FF_RETURN_IF_ERROR(FinishInterruptedCommit());
+      RemoveDirectory().IgnoreError();
+      return true;
+    }
+    if (output.ok()) FF_RETURN_IF_ERROR(RestoreOldIndexes(output->stx_ino));
+    FF_RETURN_IF_ERROR(RemoveDirectory());
+    return false;
   }
 
-  absl::Status TransferParts(proto::Destination& successor) const override {
-    FF_RETURN_IF_ERROR(CheckSharedMount(file_.staging_directory()));
-    const SharedOutput output(successor);
-    const std::vector<StagedFile> files = ListFiles("data");
-    if (files.empty()) return FinishInterruptedCommit();
-    const StagedFile& file = *std::ranges::max_element(files, {}, &StagedFile::epoch);
-    if (file.epoch > successor.epoch()) return MakeFenceError();
-    if (rename(file.path.c_str(), output.GetPath("data").c_str()) != 0) return MakeWriteError();
-    FF_RETURN_IF_ERROR(output.FenceWriters());
-    if (!output.CreateLease()) return MakeWriteError();
-    RecordIdentity(output.GetPath("data"), successor);
-    return absl::OkStatus();
+  absl::Status SealFile(proto::Destination& destination) const {
+    FF_RETURN_IF_ERROR(FenceWriters());
+    FF_RETURN_IF_ERROR(OpenDataFile().status());
+    return RecordIdentity(destination, /*is_complete=*/true);
   }
 
  private:
-  struct StagedFile {
-    std::filesystem::path path;
-    uint64_t epoch = 0;
-  };
-
   std::string GetPath(const char* kind) const {
     return absl::StrCat(directory_, "/", kind, ".", epoch_);
   }
 
-  std::vector<StagedFile> ListFiles(const std::string& kind) const {
-    std::vector<StagedFile> files;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
-         entry.increment(error)) {
-      const std::vector<std::string> words = absl::StrSplit(entry->path().filename().native(), '.');
-      StagedFile file{entry->path()};
-      if (words.size() > 1 && words[0] == kind && absl::SimpleAtoi(words[1], &file.epoch)) {
-        files.push_back(std::move(file));
-      }
-    }
-    return files;
+  std::string GetBackupDirectory(uint64_t earlier_inode) const {
+    return absl::StrCat(directory_, "/old-", earlier_inode);
   }
 
   absl::Status MakeWriteError() const {
@@ -193,37 +193,87 @@ class SharedOutput final : public DestinationStorage {
     return MakeFileError(error_number, "cannot write output " + name_);
   }
 
+  absl::Status MakeRemovalError(int error_number) const {
+    return MakeFileError(error_number, "cannot delete the staging directory " + directory_);
+  }
+
   absl::Status MakeFenceError() const {
     return absl::AbortedError(absl::StrFormat(
         "the staging file of output %s has been published, deleted or taken over", name_));
   }
 
-  bool CreateLease() const { return CreateFile(GetPath("lease"), "\n"); }
+  absl::Status MakeCommitError() const {
+    return errno == ENOENT ? MakeFenceError() : MakeWriteError();
+  }
 
-  // Afterwards no writer has a descriptor of data.EPOCH. A paused one keeps the replaced file.
-  absl::Status FenceWriters() const {
-    std::vector<StagedFile> leases = ListFiles("lease");
-    std::erase_if(leases, [this](const StagedFile& lease) { return lease.epoch > epoch_; });
-    bool has_writer = false;
-    for (const StagedFile& lease : leases) has_writer |= !RevokeLease(lease.path);
-    // The unlink fails if a successor has taken the file meanwhile.
-    if (has_writer &&
-        (!CopyFile(GetPath("data"), GetPath("copy")) || unlink(GetPath("data").c_str()) != 0 ||
-         rename(GetPath("copy").c_str(), GetPath("data").c_str()) != 0)) {
-      return errno == ENOENT ? MakeFenceError() : MakeWriteError();
-    }
-    for (const StagedFile& lease : leases) {
-      if (lease.epoch < epoch_) unlink(lease.path.c_str());
+  bool HasControllerMount() const {
+    const proto::SharedPath& recorded = file_.staging_directory();
+    const absl::StatusOr<proto::SharedPath> own = DescribeSharedPath(directory_);
+    return own.ok() && own->boot_id() == recorded.boot_id() && own->device() == recorded.device();
+  }
+
+  absl::Status RecordIdentity(proto::Destination& destination, bool is_complete) const {
+    const absl::StatusOr<struct statx> status = ReadCurrentStatus(GetPath("data"));
+    if (absl::IsNotFound(status.status())) return MakeFenceError();
+    if (!status.ok()) return absl::UnavailableError(status.status().message());
+    proto::Destination::SharedFile& file = *destination.mutable_shared_file();
+    file.set_inode(GetFileIdentity(*status).first);
+    file.set_birth_time_ns(GetFileIdentity(*status).second);
+    // After a fence, a later job's file can get the inode.
+    if (is_complete && file.birth_time_ns() == 0) {
+      file.set_modification_time_ns(ToNanoseconds(status->stx_mtime));
     }
     return absl::OkStatus();
   }
 
+  bool IsStagedFile(const struct statx& status) const {
+    return GetFileIdentity(status) == FileIdentity(file_.inode(), file_.birth_time_ns()) &&
+           (file_.modification_time_ns() == 0 ||
+            file_.modification_time_ns() == ToNanoseconds(status.stx_mtime));
+  }
+
+  // Afterwards no writer has a descriptor of data.EPOCH. A paused one keeps the replaced file.
+  absl::Status FenceWriters() const {
+    UniqueFd lease(open(GetPath("lease").c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC));
+    if (!lease.IsValid()) return errno == ENOENT ? absl::OkStatus() : MakeWriteError();
+    const TimePoint deadline = Clock::now() + kWriterTimeout;
+    const bool has_lock_holder = !RetryUntil(deadline, [&] {
+      return LockFile(lease.Get(), F_WRLCK) || (errno != EAGAIN && errno != EACCES);
+    });
+    // The server decides this, and no marker can follow.
+    const bool has_marker = !RetryUntil(
+        deadline, [this] { return rmdir(GetPath("writers").c_str()) == 0 || errno == ENOENT; });
+    lease.Reset();
+    if (has_lock_holder || has_marker) {
+      const absl::Status status = ReplaceByCopy();
+      // The marker can be that of a dead host. A late write repeats the bytes that are there.
+      if (has_lock_holder || !absl::IsResourceExhausted(status)) FF_RETURN_IF_ERROR(status);
+    }
+    return unlink(GetPath("lease").c_str()) == 0 ? absl::OkStatus() : MakeCommitError();
+  }
+
+  absl::Status ReplaceByCopy() const {
+    // The unlink fails after a fence.
+    if (!CopyFile(GetPath("data"), GetPath("copy")) || unlink(GetPath("data").c_str()) != 0) {
+      const absl::Status error = MakeCommitError();
+      unlink(GetPath("copy").c_str());
+      return error;
+    }
+    return rename(GetPath("copy").c_str(), GetPath("data").c_str()) == 0 ? absl::OkStatus()
+                                                                         : MakeCommitError();
+  }
+
+  absl::StatusOr<UniqueFd> OpenDataFile() const {
+    UniqueFd fd(open(GetPath("data").c_str(), O_WRONLY | O_CLOEXEC));
+    // The reply to fsync refreshes the attributes that a FUSE client has cached outside the kernel.
+    if (!fd.IsValid() || fsync(fd.Get()) != 0) return MakeCommitError();
+    return fd;
+  }
+
   absl::Status FinishDataFile(std::span<const proto::PartReceipt> parts) const {
-    const UniqueFd fd(open(GetPath("data").c_str(), O_WRONLY | O_CLOEXEC));
+    FF_ASSIGN_OR_RETURN(const UniqueFd fd, OpenDataFile());
     struct statx status {};
-    // The reply to fsync refreshes the size that a FUSE client has cached outside the kernel.
-    if (!fd.IsValid() || fsync(fd.Get()) != 0 ||
-        statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
+    if (statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
       return MakeWriteError();
     }
     uint64_t size_bytes = 0;
@@ -240,24 +290,43 @@ class SharedOutput final : public DestinationStorage {
 
   absl::Status PublishIndex(const std::filesystem::path& staged_path) const {
     const std::string path = file_.given_path() + staged_path.extension().native();
-    if (std::error_code error; !std::filesystem::is_symlink(file_.given_path(), error)) {
-      return ReplaceFile(staged_path, path, {});
-    }
-    // The link can be on another file system.
-    FF_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(staged_path, SSIZE_MAX));
+    if (file_.given_path() == file_.real_path()) return ReplaceFile(staged_path, path, {});
+    // The link can be on another file system. A successor deletes the temporary file after it has
+    // deleted the staged one.
     FF_ASSIGN_OR_RETURN(OutputFile index, OutputFile::CreateNew(path));
-    return index.CommitContent(content);
+    const absl::StatusOr<std::string> content = ReadTextFile(staged_path, SSIZE_MAX);
+    if (!content.ok()) index.Discard();
+    return content.ok() ? index.CommitContent(*content) : content.status();
   }
 
   absl::Status FinishInterruptedCommit() const {
-    const bool is_published =
-        ReadFileIdentity(file_.real_path()) == std::pair(file_.inode(), file_.birth_time_ns());
-    if (const std::vector<StagedFile> files = ListFiles("index"); is_published && !files.empty()) {
-      FF_RETURN_IF_ERROR(PublishIndex(std::ranges::max(files, {}, &StagedFile::epoch).path));
+    std::error_code error;
+    for (const std::filesystem::path& path : ListEntries(directory_, error)) {
+      if (!path.filename().native().starts_with("index.")) continue;
+      const absl::Status status = PublishIndex(path);
+      // Otherwise the controller has published it meanwhile.
+      if (!status.ok() && !absl::IsNotFound(ReadCurrentStatus(path).status())) return status;
     }
-    RemoveDirectory().IgnoreError();
-    return is_published ? absl::AlreadyExistsError("output " + name_ + " is published")
-                        : absl::DataLossError("the staging file of output " + name_ + " is lost");
+    if (error) errno = error.value();
+    return !error && SynchronizeDirectory(GetParentDirectory()) ? absl::OkStatus()
+                                                                : MakeWriteError();
+  }
+
+  // The controller can move further indexes until the directory is gone.
+  absl::Status RestoreOldIndexes(uint64_t earlier_inode) const {
+    const std::string backup_directory = GetBackupDirectory(earlier_inode);
+    for (int attempt = 1; rmdir(backup_directory.c_str()) != 0 && errno != ENOENT; ++attempt) {
+      if (attempt > kMaxRestoreAttempts) return MakeRemovalError(errno);
+      std::error_code error;
+      for (const std::filesystem::path& path : ListEntries(backup_directory, error)) {
+        std::filesystem::rename(path, GetParentDirectory() / path.filename(), error);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  std::filesystem::path GetParentDirectory() const {
+    return std::filesystem::path(directory_).parent_path();
   }
 
   // NFS and FUSE give a deleted file that is still open a hidden name, which keeps the directory.
@@ -265,9 +334,10 @@ class SharedOutput final : public DestinationStorage {
     std::error_code error;
     for (int attempt = 0; attempt < kMaxRemovalAttempts; ++attempt) {
       std::filesystem::remove_all(directory_, error);
-      if (!error) return absl::OkStatus();
+      if (!error) break;
     }
-    return MakeFileError(error.value(), "cannot delete the staging directory " + directory_);
+    if (error) return MakeRemovalError(error.value());
+    return SynchronizeDirectory(GetParentDirectory()) ? absl::OkStatus() : MakeRemovalError(errno);
   }
 
   const std::string& name_;
@@ -285,8 +355,10 @@ absl::Status BeginSharedOutput(proto::Destination& destination) {
   FF_ASSIGN_OR_RETURN(*file.mutable_staging_directory(), DescribeSharedPath(directory));
   file.set_real_path(real_path);
   std::error_code error;
-  file.set_given_path(std::filesystem::absolute(destination.name(), error));
-  const std::string index_directory = std::filesystem::path(file.given_path()).parent_path();
+  const std::filesystem::path given_path = std::filesystem::absolute(destination.name(), error);
+  // Another host can resolve a link in the path to a directory of its own.
+  const std::string index_directory = canonical(given_path.parent_path(), error);
+  file.set_given_path(index_directory / given_path.filename());
   if (destination.has_index() && access(index_directory.c_str(), W_OK) != 0) {
     return MakeErrnoError("cannot create the index of output %s in the directory %s",
                           destination.name(), index_directory);
@@ -305,6 +377,10 @@ absl::Status BeginSharedOutput(proto::Destination& destination) {
   destination.set_max_part_bytes(kMaxPartBytes);
   destination.set_max_part_count(UINT32_MAX);
   return absl::OkStatus();
+}
+
+absl::Status SealSharedOutput(proto::Destination& destination) {
+  return SharedOutput(destination).SealFile(destination);
 }
 
 std::unique_ptr<DestinationStorage> OpenSharedOutput(const proto::Destination& destination) {

@@ -94,31 +94,58 @@ TEST_F(SharedOutputTest, ResumedWriterCannotChangePublishedFile) {
   EXPECT_EQ(GetValue(ReadTextFile(path_)), "abc");
 }
 
-TEST_F(SharedOutputTest, TakeoverKeepsPartsAndFencesEarlierEpochs) {
-  const proto::Destination first = GetValue(BeginDestination(path_, {}, {}));
-  const proto::PartReceipt part = WriteText(first, 0, "abc");
-  const UniqueFd paused_fd = PauseWriter(first);
-  const proto::Destination second = GetValue(TakeOverDestination(first, 5, {}));
-  const proto::Destination third = GetValue(TakeOverDestination(first, 9, {}));
+TEST_F(SharedOutputTest, WriterWithoutVisibleLockCannotChangePublishedFile) {
+  const proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  const std::string& directory = destination.shared_file().staging_directory().path();
+  const UniqueFd paused_fd(open((directory + "/data.0").c_str(), O_WRONLY | O_CLOEXEC));
+  ASSERT_OK(WriteTextFile(directory + "/writers.0/marker", ""));
+  ASSERT_OK(CommitParts(destination, {WriteText(destination, 0, "abc")}));
   ASSERT_EQ(write(paused_fd.Get(), "late", 4), 4);
-  for (const proto::Destination& old_destination : {first, second}) {
-    EXPECT_FALSE(WritePart(old_destination, 0, 0, "xyz", {}).ok());
-    EXPECT_TRUE(absl::IsAborted(CommitParts(old_destination, {part})));
-    EXPECT_TRUE(absl::IsAborted(TakeOverDestination(old_destination, 7, {}).status()));
-    EXPECT_OK(AbortDestination(old_destination, {}));
-  }
-  ASSERT_OK(CommitParts(third, {part, WriteText(third, 1, "def")}));
-  EXPECT_EQ(GetValue(ReadTextFile(path_)), "abcdef");
-  EXPECT_TRUE(absl::IsAlreadyExists(TakeOverDestination(third, 10, {}).status()));
+  EXPECT_EQ(GetValue(ReadTextFile(path_)), "abc");
 }
 
-TEST_F(SharedOutputTest, HighestEpochAbortsAnyOwner) {
-  proto::Destination first = GetValue(BeginDestination(path_, {}, {}));
-  const proto::Destination second = GetValue(TakeOverDestination(first, 1, {}));
-  first.set_epoch(UINT64_MAX);
-  ASSERT_OK(AbortDestination(first, {}));
+TEST_F(SharedOutputTest, WriterOfAnotherHostNeedsItsMarker) {
+  proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  proto::SharedPath& directory = *destination.mutable_shared_file()->mutable_staging_directory();
+  directory.set_boot_id("another machine");
+  ASSERT_TRUE(std::filesystem::remove(directory.path() + "/writers.0"));
+  EXPECT_FALSE(WritePart(destination, 0, 0, "abc", {}).ok());
+}
+
+TEST_F(SharedOutputTest, FenceRecognizesCommitByCopy) {
+  proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  const UniqueFd paused_fd = PauseWriter(destination);
+  const proto::PartReceipt part = WriteText(destination, 0, "abc");
+  ASSERT_OK(SealDestination(destination));
+  EXPECT_FALSE(WritePart(destination, 0, 0, "xyz", {}).ok());
+  ASSERT_OK(CommitParts(destination, {part}));
+  ASSERT_EQ(write(paused_fd.Get(), "late", 4), 4);
+  EXPECT_EQ(GetValue(ReadTextFile(path_)), "abc");
+  EXPECT_TRUE(GetValue(FenceDestination(destination, {})));
+}
+
+TEST_F(SharedOutputTest, FenceExcludesWritesAndCommit) {
+  const proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  const proto::PartReceipt part = WriteText(destination, 0, "abc");
+  for (int count = 0; count < 2; ++count) EXPECT_FALSE(GetValue(FenceDestination(destination, {})));
+  EXPECT_FALSE(WritePart(destination, 0, 0, "xyz", {}).ok());
+  EXPECT_TRUE(absl::IsAborted(CommitParts(destination, {part})));
   EXPECT_THAT(ListNames(), ElementsAre());
-  EXPECT_TRUE(absl::IsDataLoss(TakeOverDestination(second, 2, {}).status()));
+}
+
+TEST_F(SharedOutputTest, FenceFailsIfStagingDirectoryIsUnreadable) {
+  const proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  const std::string& directory = destination.shared_file().staging_directory().path();
+  std::filesystem::remove_all(directory);
+  std::filesystem::create_symlink(directory, directory);
+  EXPECT_TRUE(IsHostStorageError(FenceDestination(destination, {}).status()));
+}
+
+TEST_F(SharedOutputTest, InodeWithoutBirthTimeNeedsEqualModificationTime) {
+  proto::Destination destination = GetValue(BeginDestination(path_, {}, {}));
+  ASSERT_OK(CommitParts(destination, {WriteText(destination, 0, "abc")}));
+  destination.mutable_shared_file()->set_modification_time_ns(1);
+  EXPECT_FALSE(GetValue(FenceDestination(destination, {})));
 }
 
 TEST_F(SharedOutputTest, OtherFileSystemIsHostError) {

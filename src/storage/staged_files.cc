@@ -5,7 +5,9 @@
 
 #include "base/random.h"
 #include "output/cleanup_process.h"
+#include "output/file_backup.h"
 #include "output/output_path.h"
+#include "output/path_lock.h"
 #include "storage/s3_object.h"
 #include "storage/url.h"
 
@@ -61,9 +63,13 @@ absl::Status RenameStagedFile(const StagedFiles::Rename& file) {
     return !UniqueFd(open(file.temporary_path().c_str(), O_RDONLY | O_CLOEXEC)).IsValid() &&
            errno == ENOENT;
   };
+  const PendingRename rename{
+      file.temporary_path(), file.path(), {file.index_paths().begin(), file.index_paths().end()}};
+  if (!file.transit_directory().empty()) {
+    return RenameKeepingEarlierFile(rename, file.inode(), file.transit_directory());
+  }
   if (is_consumed()) return absl::OkStatus();
-  const absl::Status status = ReplaceFile(file.temporary_path(), file.path(),
-                                          {file.index_paths().begin(), file.index_paths().end()});
+  const absl::Status status = ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
   return absl::IsNotFound(status) && is_consumed() ? absl::OkStatus() : status;
 }
 
@@ -74,6 +80,12 @@ absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& cont
   for (const StagedFiles::OldIndex& index : files.old_indexes()) {
     FF_RETURN_IF_ERROR(
         AddContext(RemoveOldIndex(index, access), "cannot delete the old index " + index.url()));
+  }
+  for (const StagedFiles::EarlyFile& file : files.early_files()) {
+    FF_RETURN_IF_ERROR(DeleteBackup(file.backup_path()));
+  }
+  if (!files.collection_path().empty()) {
+    FF_RETURN_IF_ERROR(MoveEntriesToParent(files.collection_path()));
   }
   for (const StagedFiles::Rename& file : files.renames()) {
     FF_RETURN_IF_ERROR(RenameStagedFile(file));
@@ -121,15 +133,45 @@ absl::Status FileStager::StageContent(const std::string& name, const std::string
   return status;
 }
 
-absl::Status FileStager::StageFile(OutputFile& file) {
+absl::Status FileStager::StageFile(OutputFile& file, bool keeps_earlier_file) {
   FF_ASSIGN_OR_RETURN(const PendingRename rename, file.StageCommit());
-  UpdateFiles([&rename](StagedFiles& files) {
+  const std::string transit_directory = rename.path.parent_path() / GenerateHiddenName();
+  if (keeps_earlier_file) {
+    if (mkdir(transit_directory.c_str(), S_IRWXU) != 0) {
+      return MakeErrnoError("cannot create %s", transit_directory);
+    }
+    ScheduleCleanup(transit_directory);
+  }
+  UpdateFiles([&](StagedFiles& files) {
     StagedFiles::Rename& entry = *files.add_renames();
     entry.set_temporary_path(rename.temporary_path);
     entry.set_path(rename.path);
     entry.mutable_index_paths()->Add(rename.index_paths.begin(), rename.index_paths.end());
+    if (!keeps_earlier_file) return;
+    entry.set_transit_directory(transit_directory);
+    entry.set_inode(ReadFileIdentity(rename.temporary_path).first);
   });
+  CancelCleanup(transit_directory);  // It will hold the earlier file.
   return absl::OkStatus();
+}
+
+absl::Status FileStager::PublishEarlyFile(OutputFile& file) {
+  FF_ASSIGN_OR_RETURN(const PendingRename rename, file.StageCommit());
+  const std::filesystem::path backup_path = rename.path.parent_path() / GenerateHiddenName();
+  const FileIdentity identity = ReadFileIdentity(rename.temporary_path);
+  UpdateFiles([&](StagedFiles& files) {
+    StagedFiles::EarlyFile& entry = *files.add_early_files();
+    entry.set_path(rename.path);
+    entry.set_backup_path(backup_path);
+    entry.set_inode(identity.first);
+    entry.set_birth_time_ns(identity.second);
+  });
+  FF_RETURN_IF_ERROR(CreateBackup(rename.path, backup_path));
+  return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
+}
+
+void FileStager::StageCollection(const std::string& path) {
+  UpdateFiles([&path](StagedFiles& files) { files.set_collection_path(path); });
 }
 
 absl::Status FileStager::StageUpload(const std::string& url, const std::string& content,
@@ -213,8 +255,17 @@ absl::Status PublishStagedFiles(const StagedFiles& files, const StorageAccess& a
 absl::Status DiscardStagedFiles(const StagedFiles& files, const StorageAccess& access) {
   absl::Status status;
   for (const StagedFiles::Rename& file : files.renames()) {
+    rmdir(file.transit_directory().c_str());
     if (unlink(file.temporary_path().c_str()) == 0 || errno == ENOENT) continue;
     status.Update(MakeErrnoError("cannot delete the temporary file of %s", file.path()));
+  }
+  for (const StagedFiles::EarlyFile& file : files.early_files()) {
+    status.Update(
+        RestoreBackup(file.path(), file.backup_path(), {file.inode(), file.birth_time_ns()}));
+  }
+  if (std::error_code error; !files.collection_path().empty()) {
+    std::filesystem::remove_all(files.collection_path(), error);
+    status.Update(absl::ErrnoToStatus(error.value(), "cannot delete " + files.collection_path()));
   }
   for (const StagedFiles::OldIndex& index : files.old_indexes()) {
     FF_RETURN_IF_ERROR(RestoreOldIndex(index, access));

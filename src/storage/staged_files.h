@@ -26,7 +26,11 @@ class FileStager {
   absl::Status StageContent(const std::string& name, const std::string& content,
                             const StorageAccess& access);
   // `file` is complete, and no stream.
-  absl::Status StageFile(OutputFile& file);
+  absl::Status StageFile(OutputFile& file, bool keeps_earlier_file = false);
+  // Like StageFile, but publishes `file` at once. DiscardStagedFiles restores the earlier one.
+  absl::Status PublishEarlyFile(OutputFile& file);
+  // Stages the entries of the directory `path` for its parent.
+  void StageCollection(const std::string& path);
   // Stages `index` of the object `url`, and the replacement of the earlier object's indexes.
   absl::Status StageIndex(const std::string& url, const OutputIndex& index,
                           const StorageAccess& access);

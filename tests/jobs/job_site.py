@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import subprocess
+import sys
 import tempfile
 import uuid
 from collections.abc import Iterator
@@ -30,6 +31,13 @@ class JobSite:
         options |= {"executable": self.flockfork_path, "cwd": self.directory, **identity}
         return self.pool.run_command(*arguments, **options)
 
+    def format_classifier_command(self, list_path: Argument) -> list[Argument]:
+        """With the name of kraken2's executable, so that `list_path` is a merged file."""
+        path = self.directory / "classify"
+        if not path.exists():
+            shutil.copy(get_guest_path("mock_classifier"), path)
+        return [path, "{}", "-H", "unused", "-C", list_path]
+
     def create_sample(self, suffix: str = ".sam", command: str = "") -> Sample:
         """The aligner runs `command` at the last read."""
         directory = Path(tempfile.mkdtemp(dir=self.directory))
@@ -45,7 +53,7 @@ class JobSite:
     def format_map_arguments(
         self, sample: Sample, *options: Argument, clone_count: int = 1
     ) -> list[Argument]:
-        parent = [] if "--" in options else ["--parent=aligner"]
+        parent = [] if {"--", "--parent=classifier"} & set(options) else ["--parent=aligner"]
         return ["map", f"--clones={clone_count}", *sample.format_options(), *parent, *options]
 
     def run_map(self, sample: Sample, *options: Argument, **keywords: Any) -> Any:
@@ -69,6 +77,20 @@ class JobSite:
             lambda: [row for row in self.list_jobs(sample) if row["state"] == "running"], 120
         )
         return self.pool.read_json("inspect", row["job_id"])
+
+    @staticmethod
+    def stop_at_call(
+        pid: int, gate_path: Path, call_index: int = 0, pattern: str = ""
+    ) -> tuple[int, str]:
+        """Removes the gate once stop_at_call.py has attached. Returns the caller and the call."""
+        script_path = Path(__file__).with_name("stop_at_call.py")
+        command = [sys.executable, str(script_path), str(pid), str(call_index), pattern]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as tracer:
+            assert tracer.stdout is not None and tracer.stdout.readline() == "\n"
+            gate_path.unlink()
+            caller_pid, _, call = tracer.stdout.read().partition(" ")
+        assert tracer.returncode == 0
+        return int(caller_pid or 0), call
 
     def assert_job_succeeds(self, job_id: str, sample: Sample) -> None:
         self.run_command("wait", job_id)

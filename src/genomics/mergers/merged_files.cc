@@ -9,8 +9,6 @@
 #include "genomics/mergers/kraken_report_merger.h"
 #include "genomics/mergers/star_count_mergers.h"
 #include "genomics/mergers/summary_merger.h"
-#include "output/cleanup_process.h"
-#include "output/file_identity.h"
 #include "output/output_path.h"
 #include "output/path_lock.h"
 
@@ -74,15 +72,42 @@ absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
     std::error_code error;
     const fs::path path = working_directory / file.path();
     const fs::path real_path = weakly_canonical(ResolveOutputPath(path).value_or(path), error);
-    files_.push_back({error ? path : real_path, get_destination(file.path()),
-                      CreateMerger(file.format(), plan),
-                      file.format() == PlannedFile::SAM || file.format() == PlannedFile::BAM});
+    files_.push_back({error ? path : real_path, get_destination(file.path()), file.format()});
   }
   for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
-    files_.push_back(
-        {file.path(), get_destination(file.path()), std::make_unique<ConcatenationMerger>()});
+    files_.push_back({file.path(), get_destination(file.path())});
   }
-  if (plan.merges_summary()) log_merger_ = std::make_unique<SummaryMerger>();
+  plan_ = plan;
+  CreateMergers();
+  return absl::OkStatus();
+}
+
+void MergedFiles::CreateMergers() {
+  for (File& file : files_) {
+    file.merger = CreateMerger(file.format, plan_);
+    file.task_count = 0;
+  }
+  task_count_ = 0;
+  if (plan_.merges_summary()) log_merger_ = std::make_unique<SummaryMerger>();
+}
+
+bool MergedFiles::HasPipe() const {
+  return std::ranges::any_of(files_, [](const File& file) {
+    std::error_code error;
+    return is_fifo(file.destination, error);
+  });
+}
+
+absl::Status MergedFiles::RestartMerge() {
+  if (HasPipe()) {
+    return absl::FailedPreconditionError(
+        "a host was lost after a FIFO had received a merged file, and the program aligned reads "
+        "differently when it ran again; make that file a regular one");
+  }
+  CreateMergers();
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [path, output] : outputs_) output.Discard();
+  outputs_.clear();
   return absl::OkStatus();
 }
 
@@ -108,7 +133,8 @@ absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
     }
     FF_ASSIGN_OR_RETURN(std::string content, DecompressFile(task_file));
     File& file = files_[index];
-    if (file.task_count++ == 0) FF_RETURN_IF_ERROR(ClaimDestination(file));
+    ++file.task_count;
+    if (!std::exchange(file.is_claimed, true)) FF_RETURN_IF_ERROR(ClaimDestination(file));
     const auto& part = parts_by_index[index] = file.merger->AddContent(std::move(content));
     if (!part.ok()) return WriteResult(file, part);
   }
@@ -124,41 +150,24 @@ absl::Status MergedFiles::AddTaskOutput(const TaskOutput& output) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::string> MergedFiles::CommitFiles() {
+absl::StatusOr<std::string> MergedFiles::FinishFiles(const FileHandler& stage_file) {
   for (const File& file : files_) {
     if (file.task_count > 0) FF_RETURN_IF_ERROR(WriteResult(file, file.merger->FinishFile()));
   }
   const absl::MutexLock lock(&mutex_);
   if (is_discarded_) return absl::CancelledError();
+  for (auto& [path, output] : outputs_) FF_RETURN_IF_ERROR(output.PrepareCommit());
   for (auto& [path, output] : outputs_) {
-    if (!has_shared_paths_) FF_RETURN_IF_ERROR(output.PrepareCommit());
-  }
-  for (auto& [path, output] : outputs_) {
-    if (has_shared_paths_) FF_RETURN_IF_ERROR(RenameEarlierFile(path));
-    const fs::path real_path = ResolveOutputPath(path).value_or(path);
-    const bool is_new = !output.IsStream() && access(real_path.c_str(), F_OK) != 0;
-    FF_RETURN_IF_ERROR(output.Commit());
-    if (!is_new) continue;
-    new_paths_[real_path] = ReadFileIdentity(real_path);
-    ScheduleCleanup(real_path);
+    if (!output.IsStream()) FF_RETURN_IF_ERROR(stage_file(output, has_shared_paths_));
   }
   outputs_.clear();  // A wrapper script can wait for the reader of a FIFO.
   return log_merger_ == nullptr ? "" : log_merger_->FinishFile();
-}
-
-void MergedFiles::KeepFiles() {
-  const absl::MutexLock lock(&mutex_);
-  for (const auto& [path, identity] : new_paths_) CancelCleanup(path);
 }
 
 void MergedFiles::DiscardFiles() {
   const absl::MutexLock lock(&mutex_);
   is_discarded_ = true;
   for (const auto& [path, output] : outputs_) output.Discard();
-  for (const auto& [path, identity] : new_paths_) {
-    CancelCleanup(path);
-    if (ReadFileIdentity(path) == identity) unlink(path.c_str());
-  }
 }
 
 // A clone's host can resolve directories differently, so a unique base name matches too.
@@ -196,12 +205,13 @@ absl::Status MergedFiles::WriteTaskParts(
 absl::Status MergedFiles::ClaimDestination(File& file) {
   constexpr char kAdvice[] = "; select other paths for the merged files with --file-prefix";
   const fs::path& path = file.destination;
-  if (options_.has_read_groups && file.has_alignments) {
+  const bool has_alignments = file.format == PlannedFile::SAM || file.format == PlannedFile::BAM;
+  if (options_.has_read_groups && has_alignments) {
     return absl::InvalidArgumentError(
         absl::StrCat("--read-group applies only to --output, but STAR also writes alignments to ",
                      path.native(), "; give STAR --outSAMattrRGline instead"));
   }
-  if (options_.has_bam_input && file.has_alignments) {
+  if (options_.has_bam_input && has_alignments) {
     return absl::InvalidArgumentError(absl::StrCat(
         "only --output keeps the tags of a BAM input, but STAR writes alignments to ",
         path.native(),
@@ -215,7 +225,7 @@ absl::Status MergedFiles::ClaimDestination(File& file) {
                                                    kAdvice));
   }
   options_.job_paths.push_back(path);
-  if (has_shared_paths_ && !is_character_file(path, error)) {
+  if (has_shared_paths_ && options_.locks_paths && !is_character_file(path, error)) {
     absl::StatusOr<UniqueFd> lock = LockPath(path);
     if (!lock.ok()) return {lock.status().code(), absl::StrCat(lock.status().message(), kAdvice)};
     file.lock = *std::move(lock);

@@ -23,6 +23,8 @@ struct MergeOptions {
   bool has_own_program = false;
   bool has_bam_input = false;
   bool has_read_groups = false;
+  // A detached job takes no lock, since its replaced controller can hold it.
+  bool locks_paths = true;
 };
 
 // Returns the destination of `path`, which is in the program's plan.
@@ -39,8 +41,12 @@ proto::ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
 // concurrent with other calls.
 class MergedFiles {
  public:
+  // With `keeps_earlier_file`, the file must replace no other.
+  using FileHandler = std::function<absl::Status(OutputFile& file, bool keeps_earlier_file)>;
+
   absl::Status StartMerge(const proto::ProgramDescription& program, MergeOptions options);
 
+  bool HasFiles() const { return !files_.empty(); }
   bool HasMerger(const TaskFile& file) const { return FindFileIndex(file.path).ok(); }
 
   // Returns the program's output before its fork point, with the user's arguments in a SAM header.
@@ -50,26 +56,30 @@ class MergedFiles {
   // collected, and for a merged file that only some tasks write.
   absl::Status AddTaskOutput(const TaskOutput& output);
 
-  // Writes what depends on all tasks. Returns the merged text for the program's standard error,
-  // once all files are durable under their real paths.
-  absl::StatusOr<std::string> CommitFiles();
+  // Writes what depends on all tasks, and passes each regular file to `stage_file`. Returns the
+  // merged text for the program's standard error.
+  absl::StatusOr<std::string> FinishFiles(const FileHandler& stage_file);
 
-  // Until this call, the end of the process deletes the files that CommitFiles has created.
-  void KeepFiles();
+  // Discards what the tasks have added, so that all can be added again.
+  absl::Status RestartMerge();
+  // Whether a destination is a FIFO, whose reader may have the earlier content.
+  bool HasPipe() const;
 
-  // Deletes the temporary files, and those that CommitFiles has created without replacing one.
+  // Deletes the temporary files that FinishFiles has not passed on.
   void DiscardFiles();
 
  private:
   struct File {
     std::filesystem::path task_path;
     std::filesystem::path destination;
+    proto::MergePlan::File::Format format = {};
     std::unique_ptr<FileMerger> merger;
-    bool has_alignments = false;
+    bool is_claimed = false;
     size_t task_count = 0;  // Of those that have written the file.
     UniqueFd lock;
   };
 
+  void CreateMergers();
   absl::StatusOr<size_t> FindFileIndex(const std::filesystem::path& task_path) const;
   absl::Status ClaimDestination(File& file);
   absl::Status OpenOutput(const File& file);
@@ -77,6 +87,7 @@ class MergedFiles {
   absl::Status WriteResult(const File& file, const absl::StatusOr<std::string>& result);
 
   MergeOptions options_;
+  proto::MergePlan plan_;
   bool has_shared_paths_ =
       false;  // Other jobs of a resident parent can have the same destinations.
   std::vector<File> files_;
@@ -84,8 +95,6 @@ class MergedFiles {
   std::unique_ptr<FileMerger> log_merger_;  // Can be null.
   absl::Mutex mutex_;
   std::map<std::filesystem::path, OutputFile> outputs_ ABSL_GUARDED_BY(mutex_);
-  // With the result of ReadFileIdentity for each.
-  std::map<std::filesystem::path, std::pair<uint64_t, int64_t>> new_paths_ ABSL_GUARDED_BY(mutex_);
   bool is_discarded_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

@@ -35,7 +35,10 @@ class MergedFilesTest : public testing::Test {
       FF_RETURN_IF_ERROR(files.AddTaskOutput(
           {.files = {{"/clone/" + name, std::string(encoder.FinishOutput({}))}}}));
     }
-    FF_RETURN_IF_ERROR(files.CommitFiles().status());
+    const auto commit_file = [](OutputFile& file, bool /*keeps_earlier_file*/) {
+      return file.Commit();
+    };
+    FF_RETURN_IF_ERROR(files.FinishFiles(commit_file).status());
     return ReadTextFile(directory_.GetPath() / name);
   }
 

@@ -39,9 +39,13 @@ bool ControllerSession::ReceiveUpdates(int socket_fd) {
 absl::Status ControllerSession::StoreUpdate(int socket_fd, JobStore::Change prepare) {
   const int64_t lease_id = context_.registry.GetLeaseId();
   if (stored_lease_id_ == lease_id) return absl::OkStatus();
+  proto::JobReply reply;
   const auto apply_update = [&](StoredJob& job) {
-    FF_RETURN_IF_ERROR(prepare(job));
-    return ApplyJobUpdate(job, epoch_, update_, GetUnixMicroseconds());
+    absl::Status status = prepare(job);
+    if (status.ok()) status = ApplyJobUpdate(job, epoch_, update_, GetUnixMicroseconds());
+    reply.set_is_killed(epoch_ == 0 && job.record.ending_state() == JobSummary::KILLED);
+    reply.set_has_final_record(!status.ok() && (job.revision == 0 || job.IsFinal()));
+    return status;
   };
   absl::Status status = JobStore(context_.etcd)
                             .UpdateJob(job_id_, lease_id, apply_update, GetEtcdDeadline())
@@ -52,9 +56,8 @@ absl::Status ControllerSession::StoreUpdate(int socket_fd, JobStore::Change prep
   }
   if (!status.ok() && !absl::IsCancelled(status)) return status;
   stored_lease_id_ = lease_id;
-  proto::JobReply reply;
   reply.set_stored_sequence_number(update_.sequence_number());
-  reply.set_is_killed(!status.ok());
+  if (!status.ok()) reply.set_is_killed(true);
   SendFrame(socket_fd, reply).IgnoreError();
   return status;
 }
@@ -74,7 +77,7 @@ void ControllerSession::ServeSubmitter(int socket_fd, const proto::JobRecord& re
                                                       record.summary().container_id())) {
       return absl::CancelledError("another job has this ID");
     }
-    if (is_killed) return RequireRecord(job);
+    if (is_killed || job.has_kill_request) FF_RETURN_IF_ERROR(RequireRecord(job));
     if (job.revision == 0 || job.record.summary().state() == JobSummary::UNKNOWN) {
       job.record = record;
     }

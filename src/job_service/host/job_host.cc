@@ -127,6 +127,8 @@ absl::Status JobHost::RunPoolDuties(const std::stop_token& stop_token) {
   HistoryLimits limits;
   limits.max_age = std::max(limits.max_age, options_.max_fork_age);
   status.Update(JobHistory(context_, limits).CompactRecords(GetUnixMicroseconds(), stop_token));
+  const int64_t expiry_unix_us = GetUnixMicroseconds() - ToMicroseconds(limits.max_age);
+  status.Update(JobStore(context_.etcd).DeleteKillRequests(expiry_unix_us, GetEtcdDeadline()));
   return status;
 }
 

@@ -9,9 +9,35 @@ void SetFailureReason(proto::JobRecord& record, const std::string& reason) {
   record.mutable_summary()->set_failure_reason(reason.substr(0, kMaxLogTailBytes));
 }
 
+bool MayCommit(const proto::JobRecord& record) {
+  return record.artifacts().is_committing() || record.artifacts().may_commit();
+}
+
+void ClearFailedAttempts(proto::JobRecord& record) {
+  record.clear_failed_attempt_count();
+  record.clear_failed_host_names();
+}
+
 void FenceController(StoredJob& job) {
   job.record.set_epoch(job.record.epoch() + 1);
   job.has_controller = false;
+}
+
+// Nobody has fenced the output, so the ending state holds only for a job that cannot commit.
+void FinalizeWithoutCleanup(StoredJob& job, int64_t now_unix_us) {
+  FinalizeJob(job, MayCommit(job.record) ? JobSummary::UNKNOWN : job.record.ending_state(),
+              now_unix_us);
+}
+
+void RestoreSubmitter(StoredJob& job) {
+  FenceController(job);
+  job.record.clear_ending_state();
+  job.record.clear_is_submitter_replaced();
+  job.record.mutable_summary()->clear_failure_reason();
+  if (!job.record.submitter_host_name().empty()) {
+    job.record.set_controller_host_name(job.record.submitter_host_name());
+  }
+  ClearFailedAttempts(job.record);
 }
 
 void FailAttempt(StoredJob& job, const std::string& reason, int64_t now_unix_us) {
@@ -23,10 +49,11 @@ void FailAttempt(StoredJob& job, const std::string& reason, int64_t now_unix_us)
   if (record.has_ending_state()) {
     SetFailureReason(record, absl::StrCat(record.summary().failure_reason(),
                                           "; its partial output can remain: ", reason));
-    return FinalizeJob(job, record.ending_state(), now_unix_us);
+    FinalizeWithoutCleanup(job, now_unix_us);
+    const std::string effect =
+        record.fence_error().empty() ? "its partial output can remain" : record.fence_error();
+    return record.set_fence_error(absl::StrCat(effect, ": ", reason.substr(0, kMaxLogTailBytes)));
   }
-  record.clear_failed_attempt_count();
-  record.clear_failed_host_names();
   RequestJobEnd(job, JobSummary::FAILED, reason, now_unix_us);
 }
 
@@ -45,10 +72,10 @@ void CopyProgress(const proto::JobUpdate& update, proto::JobRecord& record) {
 }
 
 JobSummary::State SelectFinalState(const proto::JobRecord& record, JobSummary::State reported) {
-  if (reported == JobSummary::SUCCEEDED) return reported;
-  if (record.ending_state() == JobSummary::KILLED) return JobSummary::KILLED;
-  return reported == JobSummary::KILLED || reported == JobSummary::UNKNOWN ? reported
-                                                                           : JobSummary::FAILED;
+  if (reported == JobSummary::SUCCEEDED || reported == JobSummary::UNKNOWN) return reported;
+  return reported == JobSummary::KILLED || record.ending_state() == JobSummary::KILLED
+             ? JobSummary::KILLED
+             : JobSummary::FAILED;
 }
 
 }  // namespace
@@ -60,6 +87,11 @@ void FinalizeJob(StoredJob& job, JobSummary::State state, int64_t now_unix_us) {
   summary.set_finished_unix_us(now_unix_us);
   if (state == JobSummary::SUCCEEDED) summary.clear_failure_reason();
   record.set_log_tail(job.record.log_tail());
+  record.set_is_submitter_replaced(job.record.is_submitter_replaced());
+  if (state == JobSummary::UNKNOWN && MayCommit(job.record)) {
+    record.set_fence_error(
+        "its output may have been published, and the pool cannot keep it from being published");
+  }
   job.record = std::move(record);
   job.has_controller = false;
 }
@@ -71,6 +103,7 @@ absl::Status ClaimJob(StoredJob& job, const std::string& host_name) {
   FenceController(job);
   job.record.set_controller_host_name(host_name);
   job.record.set_has_clones(false);
+  job.record.set_is_submitter_replaced(!job.IsDetached());
   job.has_controller = true;
   return absl::OkStatus();
 }
@@ -79,30 +112,33 @@ absl::Status ApplyJobUpdate(StoredJob& job, uint64_t epoch, const proto::JobUpda
                             int64_t now_unix_us) {
   proto::JobRecord& record = job.record;
   const bool is_submitter = epoch == 0 && !job.IsDetached();
-  const bool is_current = is_submitter
-                              ? record.ending_state() != JobSummary::KILLED || update.is_final()
-                              : epoch != 0 && epoch == record.epoch();
+  const bool is_replaced =
+      record.is_submitter_replaced() && record.ending_state() != JobSummary::UNKNOWN;
+  const bool is_current =
+      is_submitter ? !is_replaced || update.is_final() : epoch != 0 && epoch == record.epoch();
   if (job.IsFinal() || !is_current) {
     return absl::CancelledError(absl::StrCat("epoch ", epoch, " of the job has ended"));
   }
-  if (is_submitter && record.ending_state() == JobSummary::UNKNOWN) {
-    FenceController(job);
-    record.clear_ending_state();
-    record.mutable_summary()->clear_failure_reason();
-  }
+  if (is_submitter && record.ending_state() == JobSummary::UNKNOWN) RestoreSubmitter(job);
   job.has_controller = true;
+  if (is_submitter && job.has_kill_request) {
+    RequestJobEnd(job, JobSummary::KILLED, kJobKillReason, now_unix_us);
+  }
   CopyProgress(update, record);
 
   const bool has_failed = update.is_final() || update.state() == JobSummary::FAILED;
   if (has_failed && !record.has_ending_state()) SetFailureReason(record, update.failure_reason());
-  if (update.is_final()) {
+  if (update.is_final() && is_submitter && update.state() == JobSummary::UNKNOWN) {
+    if (!record.has_ending_state()) record.set_ending_state(JobSummary::FAILED);
+    record.set_has_submitter_ended(true);
+    ReplaceSubmitter(job, now_unix_us);  // The storage may have the outcome.
+  } else if (update.is_final()) {
+    if (is_submitter) record.clear_is_submitter_replaced();
     FinalizeJob(job, SelectFinalState(record, update.state()), now_unix_us);
   } else if (is_submitter) {
     return absl::OkStatus();
-  } else if (update.requests_retry() && record.ending_state() == JobSummary::UNKNOWN) {
-    FenceController(job);  // The submitter is still alive.
-    record.clear_ending_state();
-    record.mutable_summary()->clear_failure_reason();
+  } else if (update.has_live_submitter() && record.ending_state() == JobSummary::UNKNOWN) {
+    RestoreSubmitter(job);
   } else if (update.requests_retry()) {
     FailAttempt(job, update.failure_reason(), now_unix_us);
   } else if (has_failed && !record.has_ending_state()) {
@@ -114,21 +150,36 @@ absl::Status ApplyJobUpdate(StoredJob& job, uint64_t epoch, const proto::JobUpda
 void RequestJobEnd(StoredJob& job, JobSummary::State state, const std::string& reason,
                    int64_t now_unix_us) {
   proto::JobRecord& record = job.record;
+  const bool is_kill = state == JobSummary::KILLED;
+  // Its `map` can commit only after it has returned, and then finds the kill request.
+  if (is_kill && record.summary().state() == JobSummary::UNKNOWN &&
+      record.is_submitter_replaced() && record.fence_error().empty()) {
+    SetFailureReason(record, reason);
+    return FinalizeJob(job, state, now_unix_us);
+  }
   if (job.IsFinal()) return;
-  const bool is_new = !record.has_ending_state() ||
-                      (record.ending_state() == JobSummary::UNKNOWN && state == JobSummary::KILLED);
+  const bool is_new =
+      !record.has_ending_state() || (is_kill && record.ending_state() == JobSummary::UNKNOWN);
   if (is_new) {
     record.set_ending_state(state);
     SetFailureReason(record, reason);
+    ClearFailedAttempts(record);
   }
-  // No daemon can act for a confined submitter, which therefore cleans up by itself.
-  const bool is_confined = record.process_credentials().empty();
-  const bool has_started = !job.IsDetached() || record.epoch() != 0;
-  if (!has_started || (is_confined && !job.has_controller)) {
+  if (!job.IsDetached()) {
+    const bool needs_controller = record.is_submitter_replaced() ? is_new : !job.has_controller;
+    if (needs_controller) ReplaceSubmitter(job, now_unix_us);
+  } else if (record.epoch() == 0) {
     FinalizeJob(job, record.ending_state(), now_unix_us);
-  } else if (is_new && !is_confined) {
+  } else if (is_new) {
     FenceController(job);
   }
+}
+
+void ReplaceSubmitter(StoredJob& job, int64_t now_unix_us) {
+  job.record.set_is_submitter_replaced(true);
+  // No daemon can act for a confined submitter.
+  if (job.record.process_credentials().empty()) return FinalizeWithoutCleanup(job, now_unix_us);
+  FenceController(job);
 }
 
 std::string TruncateLog(const std::string& log) {

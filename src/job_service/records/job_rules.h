@@ -18,8 +18,9 @@ struct StoredJob {
   bool IsFinal() const { return IsFinalJobState(record.summary().state()); }
 
   proto::JobRecord record;
-  int64_t revision = 0;         // Of the record. 0 if there is none.
-  bool has_controller = false;  // Ends with the lease of the controller's host.
+  int64_t revision = 0;           // Of the record. 0 if there is none.
+  bool has_controller = false;    // Ends with the lease of the controller's host.
+  bool has_kill_request = false;  // Of an attached job. It outlasts the record.
 };
 
 // Gives the job the final `state` at once, without a cleanup.
@@ -32,9 +33,13 @@ absl::Status ClaimJob(StoredJob& job, const std::string& host_name);
 absl::Status ApplyJobUpdate(StoredJob& job, uint64_t epoch, const proto::JobUpdate& update,
                             int64_t now_unix_us);
 
-// Stops the controller. The job gets `state` once a new controller has fenced its output.
+// Stops the controller. The job gets `state` once a new controller has fenced its output. The `map`
+// of an attached job does that itself, for as long as its host has a lease.
 void RequestJobEnd(StoredJob& job, proto::JobSummary::State state, const std::string& reason,
                    int64_t now_unix_us);
+
+// Makes the pool end an attached job, which has an ending state, without its `map`.
+void ReplaceSubmitter(StoredJob& job, int64_t now_unix_us);
 
 // Returns the last lines of `log` that fit kMaxLogTailBytes.
 std::string TruncateLog(const std::string& log);

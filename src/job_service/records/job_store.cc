@@ -10,6 +10,7 @@ namespace {
 
 constexpr char kSpecPrefix[] = "/flockfork/job-service/specs/";
 constexpr char kKeyIndexPrefix[] = "/flockfork/job-service/keys/";
+constexpr char kKillRequestPrefix[] = "/flockfork/job-service/kill-requests/";
 
 std::string GetJobRecordKey(const std::string& job_id, bool is_final) {
   return (is_final ? kFinishedJobPrefix : kJobRecordPrefix) + job_id;
@@ -71,18 +72,42 @@ void JobStore::AppendCreation(etcd::TxnRequest& request, const proto::JobRecord&
 
 absl::StatusOr<StoredJob> JobStore::ReadJob(const std::string& job_id, TimePoint deadline) {
   std::vector<etcd::Operation> reads;
-  for (const char* prefix : {kJobControllerPrefix, kJobRecordPrefix, kFinishedJobPrefix}) {
+  for (const char* prefix :
+       {kJobControllerPrefix, kKillRequestPrefix, kJobRecordPrefix, kFinishedJobPrefix}) {
     reads.push_back(MakeRead(MakeKeyRead(prefix + job_id)));
   }
   FF_ASSIGN_OR_RETURN(const auto responses, RunOperations(etcd_, std::move(reads), deadline));
-  StoredJob job{.has_controller = !responses[0].range().entries().empty()};
-  for (const etcd::OperationResponse& response : std::span(responses).subspan(1)) {
+  StoredJob job{.has_controller = !responses[0].range().entries().empty(),
+                .has_kill_request = !responses[1].range().entries().empty()};
+  for (const etcd::OperationResponse& response : std::span(responses).subspan(2)) {
     for (const etcd::KeyValue& entry : response.range().entries()) {
       FF_ASSIGN_OR_RETURN(job.record, DecodeRecord<proto::JobRecord>(entry));
       job.revision = entry.mod_revision();
     }
   }
   return job;
+}
+
+absl::Status JobStore::PutKillRequest(const std::string& job_id, TimePoint deadline) {
+  const std::string unix_us = absl::StrCat(GetUnixMicroseconds());
+  return RunOperations(etcd_, {MakePut(kKillRequestPrefix + job_id, unix_us)}, deadline).status();
+}
+
+absl::Status JobStore::DeleteKillRequest(const std::string& job_id, TimePoint deadline) {
+  return RunOperations(etcd_, {MakeDelete(kKillRequestPrefix + job_id)}, deadline).status();
+}
+
+absl::Status JobStore::DeleteKillRequests(int64_t expiry_unix_us, TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const auto entries, ReadAllEntries(etcd_, kKillRequestPrefix, deadline));
+  std::vector<etcd::Operation> deletions;
+  for (const etcd::KeyValue& entry : entries) {
+    if (int64_t unix_us = 0;
+        absl::SimpleAtoi(entry.value(), &unix_us) && unix_us < expiry_unix_us) {
+      deletions.push_back(MakeDelete(entry.key()));
+    }
+  }
+  return deletions.empty() ? absl::OkStatus()
+                           : RunOperations(etcd_, std::move(deletions), deadline).status();
 }
 
 absl::StatusOr<proto::JobSpec> JobStore::ReadSpec(const std::string& job_id, TimePoint deadline) {

@@ -43,6 +43,12 @@ class JobStore {
   // The revision is 0 if `key` is absent.
   absl::StatusOr<etcd::KeyValue> ReadKey(const std::string& key, TimePoint deadline);
 
+  // Makes the `map` of an attached job end whenever it returns, also after the record's removal.
+  absl::Status PutKillRequest(const std::string& job_id, TimePoint deadline);
+  absl::Status DeleteKillRequest(const std::string& job_id, TimePoint deadline);
+  // Deletes those that are older than `expiry_unix_us`.
+  absl::Status DeleteKillRequests(int64_t expiry_unix_us, TimePoint deadline);
+
   // Applies `change`, which can run several times, and returns the result or its error. A
   // controller gets `lease_id`, unless that is 0. A job that becomes final loses its spec and its
   // image in the same transaction.

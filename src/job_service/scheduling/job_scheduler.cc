@@ -110,7 +110,7 @@ class JobScheduler::Pass {
     // files of an attached job.
     const bool allows_any_host = record.has_ending_state() && hosts.empty();
     const auto is_submitting_host = [&](const std::string& name) {
-      return !entry.job.IsDetached() && name == record.controller_host_name();
+      return name == record.submitter_host_name();
     };
     for (const proto::HostRecord& host : pool_.hosts) {
       if (allows_any_host || is_submitting_host(host.host().name())) hosts.push_back(&host);

@@ -8,17 +8,9 @@
 #include "base/file_io.h"
 #include "base/unique_fd.h"
 #include "output/cleanup_process.h"
+#include "output/output_path.h"
 
 namespace flockfork {
-namespace {
-
-absl::Status SynchronizeDirectory(const std::filesystem::path& path) {
-  const UniqueFd directory(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (directory.IsValid() && fsync(directory.Get()) == 0) return absl::OkStatus();
-  return MakeErrnoError("cannot synchronize %s", path.native());
-}
-
-}  // namespace
 
 absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& path) {
   std::error_code error;
@@ -36,6 +28,7 @@ absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& p
   ScheduleCleanup(staging_path);
   path_ = path;
   staging_path_ = staging_path;
+  staging_identity_ = ReadFileIdentity(staging_path);
   return absl::OkStatus();
 }
 
@@ -58,30 +51,45 @@ absl::Status CollectionDirectory::WriteFile(uint64_t task_index, const TaskFile&
   if (!fd.IsValid()) return MakeErrnoError("cannot create %s", path);
   lock.Release();
   FF_RETURN_IF_ERROR(AddContext(WriteFully(fd.Get(), std::as_bytes(std::span(content))), path));
-  if (fsync(fd.Get()) != 0) return MakeErrnoError("cannot synchronize %s", path);
-  return SynchronizeDirectory(directory);
+  if (fsync(fd.Get()) == 0 && SynchronizeDirectory(directory)) return absl::OkStatus();
+  return MakeErrnoError("cannot synchronize %s", path);
 }
 
-absl::Status CollectionDirectory::CommitFiles() {
-  if (path_.empty()) return absl::OkStatus();
+absl::Status CollectionDirectory::ClearFiles() {
   const absl::MutexLock lock(&mutex_);
-  for (const std::string& name : task_directory_names_) {
-    if (std::rename((staging_path_ / name).c_str(), (path_ / name).c_str()) != 0) {
-      return MakeErrnoError("cannot create %s", (path_ / name).native());
-    }
+  for (const std::string& name : std::exchange(task_directory_names_, {})) {
+    std::error_code error;
+    remove_all(staging_path_ / name, error);
+    if (error) return absl::ErrnoToStatus(error.value(), "cannot clear " + path_.native());
   }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::filesystem::path> CollectionDirectory::StageFiles() {
+  if (path_.empty()) return path_;
+  const absl::MutexLock lock(&mutex_);
+  // A later job in this directory has the fixed name too.
+  std::error_code error;
+  const std::filesystem::path staged_path = canonical(path_, error) / GenerateHiddenName();
+  if (error || ReadFileIdentity(staging_path_) != staging_identity_) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(staging_path_.native(), " has been deleted while the job was running"));
+  }
+  if (!SynchronizeDirectory(staging_path_) ||
+      std::rename(staging_path_.c_str(), staged_path.c_str()) != 0) {
+    return MakeErrnoError("cannot save the files in %s", staging_path_.native());
+  }
+  ScheduleCleanup(staged_path);
   CancelCleanup(staging_path_);
-  rmdir(staging_path_.c_str());
-  return SynchronizeDirectory(path_);
+  return staged_path;
 }
 
 void CollectionDirectory::DiscardFiles() {
   if (path_.empty()) return;
   const absl::MutexLock lock(&mutex_);
-  std::error_code error;
-  for (const std::string& name : task_directory_names_) remove_all(path_ / name, error);
   CancelCleanup(staging_path_);
-  remove_all(staging_path_, error);
+  std::error_code error;
+  if (ReadFileIdentity(staging_path_) == staging_identity_) remove_all(staging_path_, error);
   if (is_new_) rmdir(path_.c_str());
 }
 

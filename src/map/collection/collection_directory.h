@@ -5,12 +5,14 @@
 #include <filesystem>
 #include <set>
 
+#include "output/file_identity.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
 
-// The directory of --collect-directory. Files are written into a hidden subdirectory, and get their
-// real paths in CommitFiles. Thread-safe after CreateDirectory; without it, nothing has an effect.
+// The directory of --collect-directory. Files are written into a hidden subdirectory, from which
+// the job's commit moves them. Thread-safe after CreateDirectory; without it, nothing has an
+// effect.
 class CollectionDirectory {
  public:
   // `path` must be absent or an empty directory.
@@ -18,15 +20,19 @@ class CollectionDirectory {
 
   absl::Status WriteFile(uint64_t task_index, const TaskFile& file);
 
-  // Returns once all files are durable under their real paths.
-  absl::Status CommitFiles();
+  // Deletes the files, so that all tasks can write theirs again.
+  absl::Status ClearFiles();
 
-  // Restores the state before CreateDirectory, also after CommitFiles.
+  // Returns the durable subdirectory for MoveEntriesToParent, or an empty path.
+  absl::StatusOr<std::filesystem::path> StageFiles();
+
+  // Restores the state before CreateDirectory. The caller of StageFiles deletes its result first.
   void DiscardFiles();
 
  private:
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
+  FileIdentity staging_identity_;
   bool is_new_ = false;
   absl::Mutex mutex_;
   std::set<std::string> task_directory_names_ ABSL_GUARDED_BY(mutex_);

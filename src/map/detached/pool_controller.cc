@@ -17,6 +17,8 @@
 #include "map/resident/remote_parent.h"
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
+#include "process/mount_table.h"
+#include "process/mounts.h"
 #include "storage/shared_path.h"
 #include "storage/staged_files.h"
 #include "system/procfs.h"
@@ -26,43 +28,74 @@ namespace {
 
 using proto::JobSummary;
 
-void DeleteTemporaryFiles(const proto::JobArtifacts& artifacts) {
-  for (const std::filesystem::path path : artifacts.temporary_paths()) {
-    if (path.filename().native().starts_with(kTemporaryNamePrefix)) unlink(path.c_str());
+absl::Status DeleteTemporaryFile(const std::filesystem::path& path) {
+  if (!path.filename().native().starts_with(kTemporaryNamePrefix)) return absl::OkStatus();
+  std::error_code error;
+  const bool has_deleted = remove_all(path, error) > 0;
+  if (error && error != std::errc::not_a_directory) {
+    return MakeFileError(error.value(), "cannot delete " + path.native());
   }
+  if (has_deleted) SynchronizeDirectory(path.parent_path());
+  return absl::OkStatus();
 }
 
 std::string GetJobTag(const proto::JobRecord& record) { return record.summary().job_id() + "."; }
 
-// Keeps earlier controllers from publishing their further files. A host can be lost before it has
-// recorded one, so they are found by their names.
-void DeleteEarlierFiles(const proto::ControllerOrder& order) {
+// A host can be lost before it has recorded a temporary file, so those of a detached job's earlier
+// controllers are also found by their names.
+absl::Status DeleteEarlierFiles(const proto::ControllerOrder& order) {
+  for (const std::string& path : order.record().artifacts().temporary_paths()) {
+    FF_RETURN_IF_ERROR(DeleteTemporaryFile(path));
+  }
+  if (order.record().epoch() == 1) return absl::OkStatus();
   const std::string prefix = kTemporaryNamePrefix + GetJobTag(order.record());
-  for (const proto::JobPath& path : order.spec().paths()) {
+  for (const proto::JobPath& job_path : order.spec().paths()) {
+    if (!CheckJobPath(job_path).ok()) continue;  // See CheckDirectories.
+    const std::filesystem::path directory = GetJobDirectory(job_path);
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(GetJobDirectory(path), error), end; entry != end;
-         entry.increment(error)) {
-      const std::string name = entry->path().filename();
+    const std::vector<std::filesystem::path> paths = ListEntries(directory, error);
+    if (error && error != std::errc::permission_denied) {
+      return MakeFileError(error.value(), "cannot list " + directory.native());
+    }
+    for (const std::filesystem::path& path : paths) {
+      const std::string name = path.filename();
       if (name.starts_with(prefix) &&
           ParseNumber(name.substr(prefix.size())) < order.record().epoch()) {
-        remove_all(entry->path(), error);
+        FF_RETURN_IF_ERROR(DeleteTemporaryFile(path));
       }
     }
   }
+  return absl::OkStatus();
 }
 
-// Returns whether an earlier controller has published the output, whose staged files then follow.
-// Otherwise all of them are deleted.
-absl::StatusOr<bool> FenceOutput(const proto::JobRecord& record, JobRecorder& recorder,
-                                 const StorageAccess& access) {
-  proto::Destination destination = recorder.GetDestination().value_or(proto::Destination());
-  // An attached job does not wait for its record before it commits.
-  if (record.summary().is_detached() && !record.artifacts().is_committing()) {
-    destination.set_epoch(UINT64_MAX);
-    FF_RETURN_IF_ERROR(AbortDestination(destination, access));
-    destination.Clear();
+// Requires that the output is fenced. Publishes or deletes the other files accordingly.
+absl::Status FinishPublication(const proto::ControllerOrder& order, JobRecorder& recorder,
+                               bool is_published, const StorageAccess& access) {
+  const proto::StagedFiles files = recorder.GetStagedFiles();
+  if (is_published) {
+    recorder.RecordPublication();
+    FF_RETURN_IF_ERROR(AddContext(PublishStagedFiles(files, access), "the output is published"));
+  } else {
+    FF_RETURN_IF_ERROR(DiscardStagedFiles(files, access));
   }
-  return ResolvePublication(destination, recorder.GetStagedFiles(), access);
+  FF_RETURN_IF_ERROR(DeleteEarlierFiles(order));
+  if (!is_published) recorder.RecordFence();
+  return absl::OkStatus();
+}
+
+// Returns whether an earlier controller of a detached job has published the output.
+absl::StatusOr<bool> FenceOutput(const proto::ControllerOrder& order, JobRecorder& recorder,
+                                 const StorageAccess& access) {
+  const proto::JobArtifacts& artifacts = order.record().artifacts();
+  const proto::Destination destination = recorder.GetDestination().value_or(proto::Destination());
+  bool is_published = artifacts.is_published();  // Even if the user has moved the output since.
+  if (is_published || !artifacts.is_committing()) {
+    FF_RETURN_IF_ERROR(AbortDestination(destination, access));
+  } else {
+    FF_ASSIGN_OR_RETURN(is_published, FenceDestination(destination, access));
+  }
+  FF_RETURN_IF_ERROR(FinishPublication(order, recorder, is_published, access));
+  return is_published;
 }
 
 int FinishPublishedJob(JobRecorder& recorder) {
@@ -70,25 +103,92 @@ int FinishPublishedJob(JobRecorder& recorder) {
   return EXIT_SUCCESS;
 }
 
-// The pool has neither the options nor the storage credentials of an attached job.
-int EndAttachedJob(const proto::JobRecord& record, JobRecorder& recorder) {
+// Returns the path of `file` if this host has its directory. The local disks of machines that were
+// installed from one image have equal inodes and birth times.
+std::optional<std::string> FindSubmitterPath(const proto::EarlierFile& file) {
+  if (!file.has_path() || !CheckJobPath(file.path()).ok()) return std::nullopt;
+  proto::SharedPath path;
+  path.ParseFromString(file.path().shared_path());
+  const MountTable mounts(ReadProcFile(getpid(), "mountinfo").value_or(""));
+  const bool is_shared =
+      path.boot_id() == GetBootId() ||
+      (!mounts.GetMounts().empty() && !mounts.GetKeys(path.path()).network_key.empty());
+  return is_shared ? std::optional(path.path()) : std::nullopt;
+}
+
+// Returns whether `map` has deleted its staging directory without publishing the output. If it has
+// not reported its end, it can have published a copy whose identity the record lacks.
+bool HasDiscardedOutput(const proto::JobRecord& record) {
+  const proto::EarlierFile& earlier = record.artifacts().earlier_output();
+  const std::optional<std::string> path = FindSubmitterPath(earlier);
+  return path.has_value() &&
+         (record.has_submitter_ended() || ReadPathVersion(*path) == earlier.version());
+}
+
+// Returns the final state of an attached job. The pool has neither its options nor its storage
+// credentials. An error leaves the decision to another host.
+absl::StatusOr<JobSummary::State> ResolveAttachedJob(const proto::ControllerOrder& order,
+                                                     JobRecorder& recorder) {
+  const proto::JobRecord& record = order.record();
+  const proto::JobArtifacts& artifacts = record.artifacts();
   const proto::Destination destination = recorder.GetDestination().value_or(proto::Destination());
-  JobSummary::State state = record.ending_state();
-  if (destination.has_shared_file() &&
-      CheckSharedMount(destination.shared_file().staging_directory()).ok()) {
-    if (state == JobSummary::UNKNOWN && IsLockedBySubmitter(destination)) {
-      recorder.ExitForRetry(absl::UnavailableError("`flockfork map` waits for its daemon"));
-    }
-    const std::string& directory = destination.shared_file().staging_directory().path();
-    if (state == JobSummary::UNKNOWN && access(directory.c_str(), F_OK) == 0) {
-      state = JobSummary::FAILED;
-    }
-    const absl::StatusOr<bool> is_published = FenceOutput(record, recorder, {});
-    if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
-    if (*is_published) return FinishPublishedJob(recorder);
+  const bool is_lost = record.ending_state() == JobSummary::UNKNOWN;
+  const bool may_commit = artifacts.may_commit() || artifacts.is_committing();
+  const proto::SharedPath& directory = destination.shared_file().staging_directory();
+  const absl::Status mount_status = destination.has_shared_file()
+                                        ? CheckSharedMount(directory)
+                                        : absl::UnavailableError("the output is no file");
+  // Its name is random, so only the submitter's file system has it.
+  const absl::Status directory_status =
+      mount_status.ok() ? ReadCurrentStatus(directory.path()).status() : mount_status;
+  if (!may_commit && !is_lost && !directory_status.ok()) {
+    FF_RETURN_IF_ERROR(DeleteEarlierFiles(order));
+    return record.ending_state();
   }
-  if (state != JobSummary::UNKNOWN) DeleteTemporaryFiles(record.artifacts());
-  recorder.FinishJob(state, record.summary().failure_reason());
+  if (!destination.has_shared_file()) return JobSummary::UNKNOWN;
+  if (!absl::IsNotFound(directory_status)) FF_RETURN_IF_ERROR(directory_status);
+
+  if (is_lost) {
+    const absl::StatusOr<bool> is_locked = IsLockedBySubmitter(destination);
+    if (absl::IsUnimplemented(is_locked.status())) return JobSummary::UNKNOWN;
+    FF_RETURN_IF_ERROR(is_locked.status());
+    if (*is_locked) {
+      recorder.ExitForRetry(absl::UnavailableError("`flockfork map` waits for its daemon"),
+                            /*has_live_submitter=*/true);
+    }
+  }
+  FF_ASSIGN_OR_RETURN(const bool is_published, FenceDestination(destination, {}));
+  if (!is_published &&
+      (artifacts.is_published() || !(directory_status.ok() || HasDiscardedOutput(record)))) {
+    return absl::UnavailableError(absl::StrFormat("%s has neither the output nor %s",
+                                                  record.controller_host_name(), directory.path()));
+  }
+  // The record lacks the merged files that are still to be published.
+  const auto has_file = [](const std::string& path) { return ReadCurrentStatus(path).ok(); };
+  if (is_published && !artifacts.is_committing() &&
+      std::ranges::any_of(artifacts.temporary_paths(), has_file)) {
+    return JobSummary::UNKNOWN;
+  }
+  FF_RETURN_IF_ERROR(FinishPublication(order, recorder, is_published, {}));
+  if (is_published) return JobSummary::SUCCEEDED;
+  return is_lost ? JobSummary::FAILED : record.ending_state();
+}
+
+int EndAttachedJob(const proto::ControllerOrder& order, JobRecorder& recorder) {
+  const absl::StatusOr<JobSummary::State> state = ResolveAttachedJob(order, recorder);
+  if (!state.ok()) recorder.ExitForRetry(state.status());
+  if (*state == JobSummary::SUCCEEDED) return FinishPublishedJob(recorder);
+  const proto::JobArtifacts& artifacts = order.record().artifacts();
+  const std::string& reason = order.record().summary().failure_reason();
+  const std::optional<std::string> report_path =
+      *state == JobSummary::KILLED ? FindSubmitterPath(artifacts.earlier_report()) : std::nullopt;
+  if (report_path.has_value()) {
+    umask(artifacts.umask());
+    FinishFailedJob({.report_path = *report_path, .recorder = &recorder}, JobProgress(),
+                    absl::CancelledError(reason));
+  } else {
+    recorder.FinishJob(*state, reason);
+  }
   return EXIT_SUCCESS;
 }
 
@@ -141,9 +241,8 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   const proto::JobRecord& record = order.record();
   JobRecorder& recorder = *options.recorder;
   const StorageAccess access{options.credentials->GetCredentials()};
-  const absl::StatusOr<bool> is_published = FenceOutput(record, recorder, access);
+  const absl::StatusOr<bool> is_published = FenceOutput(order, recorder, access);
   if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
-  DeleteEarlierFiles(order);
   if (*is_published) return FinishPublishedJob(recorder);
   if (record.has_ending_state()) {
     const std::string& reason = record.summary().failure_reason();
@@ -183,7 +282,7 @@ absl::StatusOr<int> RunPoolController(const std::string& admin_socket_path,
   SetTemporaryNameTag(absl::StrCat(GetJobTag(order.record()), order.record().epoch(), "."));
   StartCleanupProcess();
   recorder->StartMonitor([] {});
-  if (!order.record().summary().is_detached()) return EndAttachedJob(order.record(), *recorder);
+  if (!order.record().summary().is_detached()) return EndAttachedJob(order, *recorder);
   absl::StatusOr<MapOptions> options = LoadOptions(order, parse_options);
   if (!options.ok()) recorder->ExitForRetry(options.status());
   options->recorder = recorder;

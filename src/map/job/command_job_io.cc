@@ -63,6 +63,7 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
   RecordTime(&JobTimeline::fork_point);
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
+  options_.recorder->RequestCommitPermit();
   FF_RETURN_IF_ERROR(StartMerge());
   FF_RETURN_IF_ERROR(ConfigureTasks());
   return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident()};
@@ -78,6 +79,7 @@ absl::Status CommandJobIo::StartMerge() {
     encoding_.EnableBamInput(bam_inputs.read_group_lines, options.collects_files);
   }
   options.has_read_groups = !options_.read_group_values.empty();
+  options.locks_paths = !options_.recorder->IsDetached();
   if (HasTaskFiles()) queue_.EnableFileCollection(options.collects_files);
   encoding_.SetReadExtraction(GetReadExtraction(program_.merge_plan()));
   const std::string parent_output = MergedFiles::RestoreHeader(program_);
@@ -110,7 +112,9 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
       .is_sorted = options_.is_sorted,
       .clone_count = clone_count,
       .max_running_cost = clone_count * std::max(kRunningBasesPerClone, batch_cost),
-      .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost)};
+      .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost),
+      .has_task_files = options_.is_sorted && (HasTaskFiles() || merged_files_.HasFiles()),
+      .has_piped_task_files = merged_files_.HasPipe()};
   // With parts, a task can run again until the job ends. A stream's reads would have to stay, and
   // the task's merged files would come from another run than its output.
   const bool needs_sequential_writes =
@@ -171,10 +175,16 @@ absl::Status CommandJobIo::ConsumeTask(size_t task_index, const TaskOutput& task
       !program_.second_pass_error().empty()) {
     return absl::FailedPreconditionError(program_.second_pass_error());
   }
+  const bool is_repeat = task_index < state_.ReadValue(&JobProgress::written_task_count);
+  if (is_repeat && task_index == 0) {
+    FF_RETURN_IF_ERROR(merged_files_.RestartMerge());
+    FF_RETURN_IF_ERROR(collection_->ClearFiles());
+  }
   for (const auto* files : {&task.files, &task.temporary_files}) {
     for (const TaskFile& file : *files) FF_RETURN_IF_ERROR(ConsumeTaskFile(task_index, file));
   }
   FF_RETURN_IF_ERROR(merged_files_.AddTaskOutput(task));
+  if (is_repeat) return absl::OkStatus();
   state_.UpdateValue([&task](JobProgress& progress) {
     TaskRecord& record = progress.tasks.at(progress.written_task_count++);
     record.output_bytes = task.text_bytes;
@@ -200,9 +210,18 @@ absl::Status CommandJobIo::ConsumeTaskFile(uint64_t task_index, const TaskFile& 
 
 absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
   FF_RETURN_IF_ERROR(queue_.GetStorage().CheckInputs());
-  if (HasTaskFiles()) FF_RETURN_IF_ERROR(output_->FlushOutput());
+  options_.recorder->RecordUsage(state_.ReadValue(CountWrittenReads),
+                                 state_.ReadValue(ComputeJobUsage).cpu_us);
+  FF_RETURN_IF_ERROR(options_.recorder->WaitForCommitPermit());
+  // A wrapper that continues must find the merged files.
+  const bool is_early = program_.has_wrapper() && !program_.is_resident();
+  if (is_early && merged_files_.HasFiles()) FF_RETURN_IF_ERROR(output_->FlushOutput());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
-  FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.CommitFiles());
+  const auto stage_file = [&](OutputFile& file, bool keeps_earlier_file) {
+    return is_early ? output_->PublishEarlyFile(file)
+                    : output_->StageFile(file, keeps_earlier_file);
+  };
+  FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.FinishFiles(stage_file));
   // The exit of such a parent waits for the end of the fork's snapshot.
   return program_.is_in_container() ||
          std::ranges::count(side_effects_.removals, "", &Removal::path) > 0;
@@ -228,10 +247,9 @@ absl::Status CommandJobIo::RenameFiles() {
     FF_RETURN_IF_ERROR(output_->StageFile(options_.report_path, state_.ReadValue(FormatJobReport)));
   }
   FF_RETURN_IF_ERROR(output_->StageIndex(std::move(index_)));
-  FF_RETURN_IF_ERROR(collection_->CommitFiles());
-  options_.recorder->RecordCommit(state_.ReadValue(CountWrittenReads),
-                                  state_.ReadValue(ComputeJobUsage).cpu_us);
-  merged_files_.KeepFiles();
+  FF_ASSIGN_OR_RETURN(const std::filesystem::path collection_path, collection_->StageFiles());
+  output_->StageCollection(collection_path);
+  options_.recorder->RecordCommit();
   FF_RETURN_IF_ERROR(output_->CommitOutput());
   queue_.GetStorage().GetLease().DeleteAllFiles();
   return absl::OkStatus();
@@ -241,13 +259,13 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   const absl::Status error = queue_.WaitForCondition([] { return true; });
   options_.recorder->RecordFailure(UseOptionNames(error));
   if (OutputDriver* const driver = output_driver_) driver->StopOutput();
+  merged_files_.DiscardFiles();  // No further file is staged after this.
   if (const absl::Status status = output_->DiscardOutput(); !status.ok()) {
     // The record of a detached job keeps the destination, so that a successor deletes it.
     if (options_.recorder->IsDetached()) options_.recorder->ExitForRetry(status);
     std::cerr << absl::StrCat("flockfork: the partial output can remain: ", status.message(), "\n");
   }
   collection_->DiscardFiles();
-  merged_files_.DiscardFiles();
   // The fork would end with the queue, but until then its snapshot holds the program's segments.
   if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
   if (parent_ == nullptr) return absl::OkStatus();

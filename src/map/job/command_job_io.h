@@ -28,6 +28,10 @@ class CommandJobIo final : public JobIo {
 
   // Starts the program and opens the input. The calling process must have one thread.
   absl::Status StartJob(const ParentFactory& create_parent);
+  // Whether a failed commit may have published the output.
+  bool MayHavePublishedOutput() const {
+    return output_->MayBePublished() && output_->GetStream() == nullptr;
+  }
 
   void PrepareProgram(JobCallback<absl::StatusOr<ProgramTraits>> on_finish) override {
     RunOnWorker(on_finish, &CommandJobIo::WaitForProgram);

@@ -105,8 +105,11 @@ class MapJob {
 
   void RecordOutcome(const absl::Status& status) {
     const JobProgress progress = state_.ReadValue([](const JobProgress& value) { return value; });
-    if (!status.ok()) return FinishFailedJob(options_, progress, status);
     JobRecorder& recorder = *options_.recorder;
+    if (!status.ok() && io_.MayHavePublishedOutput()) {
+      return recorder.FinishJob(proto::JobSummary::UNKNOWN, std::string(status.message()));
+    }
+    if (!status.ok()) return FinishFailedJob(options_, progress, status);
     recorder.RecordUsage(CountWrittenReads(progress), ComputeJobUsage(progress).cpu_us);
     recorder.RecordProgress(progress.fork_id, /*has_clones=*/true);
     recorder.FinishJob(proto::JobSummary::SUCCEEDED, FormatSummary(progress));

@@ -58,12 +58,17 @@ std::shared_ptr<char[]> OutputAssembler::AllocateBuffer(size_t size_bytes) {
           }};
 }
 
+absl::Status OutputAssembler::ConsumeDetails(const LoadedOutput& output) {
+  FF_ASSIGN_OR_RETURN(TaskOutput details, ParseTaskOutput(output.details));
+  details.text_bytes = output.summary->output().size_bytes();
+  return consume_task_(output.index, details);
+}
+
 absl::StatusOr<std::string> OutputAssembler::AppendTask(const LoadedOutput& output) {
   const proto::TaskSummary& summary = *output.summary;
   if (output.index == consumed_task_count_) {
-    FF_ASSIGN_OR_RETURN(TaskOutput details, ParseTaskOutput(output.details));
-    details.text_bytes = summary.output().size_bytes();
-    FF_RETURN_IF_ERROR(consume_task_(consumed_task_count_++, details));
+    ++consumed_task_count_;
+    FF_RETURN_IF_ERROR(ConsumeDetails(output));
   }
   FF_ASSIGN_OR_RETURN(std::string literal,
                       encoding_.AddTaskHeader(output.index, *output.header, summary));

@@ -11,7 +11,7 @@ namespace flockfork {
 // bytes that this process writes itself. They block, and have the effects of OutputIo's methods.
 class OutputAssembler {
  public:
-  // Gets the details of each alignment task once, in input order.
+  // Gets the details of each alignment task in input order, and again from ConsumeDetails.
   using TaskConsumer = std::function<absl::Status(size_t task_index, const TaskOutput& details)>;
 
   OutputAssembler(OutputEncoding& encoding, OutputSink& sink, TaskConsumer consume_task);
@@ -19,6 +19,8 @@ class OutputAssembler {
   // Thread-safe.
   absl::Status LoadOutput(LoadedOutput& output, const JobFileClient& client,
                           const JobFileReadOptions& options);
+
+  absl::Status ConsumeDetails(const LoadedOutput& output);
 
   // These two return the bytes that precede the output's, unless they have written both.
   absl::StatusOr<std::string> AppendTask(const LoadedOutput& output);

@@ -302,6 +302,18 @@ void OutputDriver::LoadOutput(LoadedOutput output, std::function<void(LoadedOutp
   });
 }
 
+void OutputDriver::ReloadTaskFiles(size_t task_index, SharedSummary summary,
+                                   SummaryCallback on_finish) {
+  LoadOutput({.index = task_index, .summary = std::move(summary)}, [=, this](LoadedOutput output) {
+    if (output.summary->has_failure()) return on_finish(output.summary);
+    StartThread([this, on_finish, output = std::move(output)] {
+      absl::Status status = assembler_.ConsumeDetails(output);
+      if (status.ok()) HandleEvent([&] { on_finish(output.summary); });
+      return status;
+    });
+  });
+}
+
 void OutputDriver::AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) {
   mutex_.AssertHeld();
   StartThread([this, output = std::move(output), task_count = payloads_.size(),

@@ -30,6 +30,8 @@ class OutputDriver final : private OutputIo {
                     SummaryCallback on_finish) override;
   void WritePart(proto::WriteRequest request, bool is_local, SummaryCallback on_finish) override;
   void LoadOutput(LoadedOutput output, std::function<void(LoadedOutput)> on_finish) override;
+  void ReloadTaskFiles(size_t task_index, SharedSummary summary,
+                       SummaryCallback on_finish) override;
   void AppendOutput(LoadedOutput output, std::function<void(std::string)> on_finish) override;
   void AppendTail(std::vector<proto::PartReceipt> receipts, proto::WriteRequest tail,
                   SummaryCallback on_finish) override;

@@ -149,10 +149,21 @@ absl::Status OutputSink::RestartOutput() {
 }
 
 absl::Status OutputSink::FlushOutput() {
-  return GetDestination().has_s3_upload() ? WaitForWrites(0) : PrepareCommit();
+  return GetDestination().has_s3_upload() ? WaitForWrites(0) : WriteLastPart();
 }
 
 absl::Status OutputSink::PrepareCommit() {
+  FF_RETURN_IF_ERROR(WriteLastPart());
+  proto::Destination destination = GetDestination();
+  if (!destination.has_shared_file()) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(SealDestination(destination));
+  recorder_.RecordDestination(destination);
+  const absl::MutexLock lock(&mutex_);
+  destination_ = destination;
+  return absl::OkStatus();
+}
+
+absl::Status OutputSink::WriteLastPart() {
   FF_RETURN_IF_ERROR(WaitForWrites(0));
   // Only this process writes the last part of a file, so it can extend it later.
   while (last_receipt_.size_bytes() != last_part_.size()) {
@@ -169,6 +180,11 @@ absl::Status OutputSink::PrepareCommit() {
 
 absl::Status OutputSink::StageFile(const std::string& name, const std::string& content) {
   return stager_.StageContent(name, content, GetAccess());
+}
+
+void OutputSink::RecordStagedFiles(const proto::StagedFiles& files) {
+  if (!recorder_.IsDetached()) ScheduleResolution(GetDestination(), files, GetAccess());
+  recorder_.RecordStagedFiles(files);
 }
 
 absl::Status OutputSink::StageIndex(OutputIndex index) {
@@ -211,6 +227,7 @@ absl::Status OutputSink::CommitOutput() {
         destination.has_s3_upload() && (absl::IsDataLoss(status) || absl::IsAborted(status));
     if (!*is_published) return is_upload_lost ? RequestRetry(status) : status;
   }
+  recorder_.RecordPublication();
   if (const absl::Status status = stager_.PublishFiles(GetAccess()); !status.ok()) {
     return RequestRetry(AddContext(status, "output " + name_ + " is published"));
   }

@@ -45,12 +45,16 @@ class OutputSink {
   // Makes the bytes so far durable, which can lack space. A job does that for all its files before
   // it commits the first. Omits an upload's last part, which must not get a second content.
   absl::Status FlushOutput();
-  // Makes all bytes durable. None can follow.
+  // Makes all bytes durable, and fences the writers of parts. No bytes can follow.
   absl::Status PrepareCommit();
 
-  // These two stage a file that is published right after the output, in the order of the calls.
+  // These stage files that are published right after the output, as FileStager does.
   absl::Status StageFile(const std::string& name, const std::string& content);
-  absl::Status StageFile(OutputFile& file) { return stager_.StageFile(file); }
+  absl::Status StageFile(OutputFile& file, bool keeps_earlier_file) {
+    return stager_.StageFile(file, keeps_earlier_file);
+  }
+  absl::Status PublishEarlyFile(OutputFile& file) { return stager_.PublishEarlyFile(file); }
+  void StageCollection(const std::string& path) { stager_.StageCollection(path); }
   absl::Status StageIndex(OutputIndex index);
 
   // Publishes the output, and then the staged files. Requires PrepareCommit and StageIndex. In a
@@ -72,8 +76,10 @@ class OutputSink {
                                                   uint32_t part_index, uint64_t offset,
                                                   std::string_view bytes);
   absl::Status WaitForWrites(size_t max_unfinished_count);
+  absl::Status WriteLastPart();
   absl::Status RenewUpload(const absl::Status& error);
   absl::StatusOr<std::string> LoadPart(uint32_t part_index) const;
+  void RecordStagedFiles(const proto::StagedFiles& files);
   absl::Status CommitParts();
 
   const std::string name_;
@@ -81,7 +87,7 @@ class OutputSink {
   const std::shared_ptr<CredentialSource> credentials_;
   JobRecorder& recorder_;
   std::optional<OutputFile> stream_;
-  FileStager stager_{std::bind_front(&JobRecorder::RecordStagedFiles, &recorder_)};
+  FileStager stager_{std::bind_front(&OutputSink::RecordStagedFiles, this)};
   OutputIndex index_;
   PartSources part_sources_;
 

@@ -1,6 +1,7 @@
 #include "map/record/job_recorder.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <iostream>
 #include <thread>
@@ -11,6 +12,8 @@
 #include "job_files/job_file_client.h"
 #include "output/cleanup_process.h"
 #include "output/output_file.h"
+#include "output/output_path.h"
+#include "storage/shared_path.h"
 #include "storage/staged_files.h"
 
 namespace flockfork {
@@ -31,17 +34,27 @@ UniqueFd LockAsSubmitter(const proto::Destination& destination) {
       open(GetSubmitterLockPath(destination).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   struct flock lock {};
   lock.l_type = F_WRLCK;
-  fcntl(fd.Get(), F_OFD_SETLK, &lock);
+  // The size tells that the missing lock proves nothing.
+  if (fcntl(fd.Get(), F_OFD_SETLK, &lock) != 0) std::ignore = ftruncate(fd.Get(), 1);
   return fd;
 }
 
 }  // namespace
 
-bool IsLockedBySubmitter(const proto::Destination& destination) {
-  const UniqueFd fd(open(GetSubmitterLockPath(destination).c_str(), O_RDONLY | O_CLOEXEC));
+absl::StatusOr<bool> IsLockedBySubmitter(const proto::Destination& destination) {
+  const std::string path = GetSubmitterLockPath(destination);
+  const UniqueFd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!fd.IsValid() && errno == ENOENT) return false;
+  struct stat status {};
+  if (!fd.IsValid() || fstat(fd.Get(), &status) != 0) {
+    const int error_number = errno;
+    return MakeFileError(error_number, "cannot open " + path);
+  }
   struct flock lock {};
   lock.l_type = F_RDLCK;
-  return fcntl(fd.Get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  if (status.st_size == 0 && fcntl(fd.Get(), F_OFD_GETLK, &lock) == 0)
+    return lock.l_type != F_UNLCK;
+  return absl::UnimplementedError("the file system has no locks");
 }
 
 JobRecorder::JobRecorder(std::string admin_socket_path, proto::JobSummary summary)
@@ -68,6 +81,7 @@ void JobRecorder::ConnectToPool() {
   call.set_operation(proto::JobCall::ATTACH);
   *call.mutable_summary() = summary_;
   socket_ = StartJobCall(admin_socket_path_, call).value_or(UniqueFd());
+  if (socket_.IsValid()) ++connection_count_;
   sent_sequence_number_ = stored_sequence_number_ = 0;
   SendPendingUpdate();
 }
@@ -92,11 +106,17 @@ void JobRecorder::ReceiveReplies() {
     changed_.NotifyAll();
     if (is_open) {
       stored_sequence_number_ = reply.stored_sequence_number();
+      is_killed_ |= reply.is_killed();
+      has_final_record_ |= reply.has_final_record();
+      if (!is_killed_) {
+        accepted_sequence_number_ = std::max(accepted_sequence_number_, stored_sequence_number_);
+      }
       SendPendingUpdate();
       const std::function<void()> on_kill = reply.is_killed() ? on_kill_ : [] {};
       lock.Release();
       on_kill();
     } else {
+      if (reply.is_last() && reply.error_code() != 0) --connection_count_;
       socket_.Reset();
       lock.Release();
       std::this_thread::sleep_for(kReconnectInterval);
@@ -108,7 +128,8 @@ void JobRecorder::ReceiveReplies() {
 
 // With one update at a time in flight, a paused daemon cannot block the job.
 void JobRecorder::SendPendingUpdate() {
-  const bool is_urgent = update_.is_final() || update_.artifacts().is_committing();
+  const bool is_urgent = update_.is_final() || update_.artifacts().is_committing() ||
+                         update_.artifacts().is_discarding();
   if (!socket_.IsValid() || sent_sequence_number_ == update_.sequence_number() ||
       (stored_sequence_number_ < sent_sequence_number_ && !is_urgent)) {
     return;
@@ -141,6 +162,10 @@ void JobRecorder::WaitUntilStored(uint64_t sequence_number, TimePoint deadline) 
   });
 }
 
+void JobRecorder::WaitForLastUpdate() {
+  WaitUntilStored(SendUpdate([](JobUpdate& /*update*/) {}), Clock::now() + kFinalUpdateTimeout);
+}
+
 std::optional<proto::Destination> JobRecorder::GetDestination() const {
   const absl::MutexLock lock(&mutex_);
   proto::Destination destination;
@@ -149,12 +174,20 @@ std::optional<proto::Destination> JobRecorder::GetDestination() const {
 }
 
 void JobRecorder::RecordDestination(const proto::Destination& destination) {
-  if (!IsDetached() && destination.has_shared_file())
-    SetSubmitterLock(LockAsSubmitter(destination));
+  const bool has_new_directory =
+      destination.has_shared_file() &&
+      GetSubmitterLockPath(destination) !=
+          GetSubmitterLockPath(GetDestination().value_or(proto::Destination()));
+  if (!IsDetached() && has_new_directory) SetSubmitterLock(LockAsSubmitter(destination));
   StoreUpdate([&](JobUpdate& update) {
     update.mutable_artifacts()->set_destination(destination.SerializeAsString());
   });
-  if (!IsDetached()) return;
+  if (!IsDetached()) {
+    // The pool must know the directory that it would have to fence.
+    const absl::MutexLock lock(&mutex_);
+    if (has_new_directory) permit_sequence_number_ = update_.sequence_number();
+    return;
+  }
   // A successor deletes it from now on, or finishes its commit.
   CancelCleanup(destination.has_s3_upload() ? destination.s3_upload().object_id()
                                             : destination.shared_file().staging_directory().path());
@@ -179,11 +212,14 @@ proto::StagedFiles JobRecorder::GetStagedFiles() const {
 }
 
 void JobRecorder::RecordStagedFiles(const proto::StagedFiles& files) {
-  proto::StagedFiles renames;  // The pool has no storage credentials of an attached job.
-  *renames.mutable_renames() = files.renames();
+  proto::StagedFiles stored = files;
+  if (!IsDetached()) {  // The pool has no storage credentials of an attached job.
+    stored.clear_uploads();
+    stored.clear_index();
+    stored.clear_old_indexes();
+  }
   StoreUpdate([&](JobUpdate& update) {
-    update.mutable_artifacts()->set_staged_files(
-        (IsDetached() ? files : renames).SerializeAsString());
+    update.mutable_artifacts()->set_staged_files(stored.SerializeAsString());
   });
   if (IsDetached()) CancelStagedFileCleanup(files);  // A successor publishes or discards them.
 }
@@ -193,10 +229,72 @@ void JobRecorder::SetSubmitterLock(UniqueFd fd) {
   submitter_lock_ = std::move(fd);
 }
 
-void JobRecorder::RecordCommit(uint64_t read_count, uint64_t cpu_us) {
+void JobRecorder::RequestCommitPermit() {
+  if (IsDetached()) return;
+  const uint64_t sequence_number =
+      SendUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_may_commit(true); });
+  const absl::MutexLock lock(&mutex_);
+  permit_sequence_number_ = sequence_number;
+}
+
+absl::Status JobRecorder::WaitForCommitPermit() {
+  const absl::MutexLock lock(&mutex_);
+  // Without a connection so far, there is no record, and a later one has the permit.
+  const auto is_decided = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return is_killed_ || accepted_sequence_number_ >= permit_sequence_number_ ||
+           connection_count_ == 0;
+  };
+  changed_.WaitUntil(mutex_, Clock::now() + kFinalUpdateTimeout, is_decided);
+  if (!is_decided()) std::cerr << "flockfork: waiting, because the pool has not recorded the job\n";
+  changed_.WaitUntil(mutex_, TimePoint::max(), is_decided);
+  return is_killed_ ? absl::CancelledError(kJobKillReason) : absl::OkStatus();
+}
+
+void JobRecorder::RecordCommit() {
   SetSubmitterLock({});  // On NFS, an open file keeps its directory.
-  RecordUsage(read_count, cpu_us);
   StoreUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_is_committing(true); });
+  if (GetStagedFiles().ByteSizeLong() > 0) WaitForLastUpdate();
+}
+
+void JobRecorder::RecordPublication() {
+  // Otherwise the final update follows at once.
+  if (GetStagedFiles().ByteSizeLong() == 0) return;
+  SendUpdate([](JobUpdate& update) { update.mutable_artifacts()->set_is_published(true); });
+}
+
+void JobRecorder::RecordFence() {
+  StoreUpdate([](JobUpdate& update) {
+    if (!update.has_artifacts()) return;
+    proto::JobArtifacts& artifacts = *update.mutable_artifacts();
+    artifacts.clear_destination();
+    artifacts.clear_temporary_paths();
+    artifacts.clear_staged_files();
+    artifacts.clear_is_committing();
+    artifacts.clear_may_commit();
+  });
+}
+
+void JobRecorder::RecordEarlierFiles(const proto::EarlierFile& output,
+                                     const proto::EarlierFile& report) {
+  const mode_t mask = umask(0);
+  umask(mask);
+  SendUpdate([&](JobUpdate& update) {
+    *update.mutable_artifacts()->mutable_earlier_output() = output;
+    *update.mutable_artifacts()->mutable_earlier_report() = report;
+    update.mutable_artifacts()->set_umask(mask);
+  });
+}
+
+bool JobRecorder::MayReplaceReport(const std::string& path) {
+  StartMonitor([] {});
+  WaitForLastUpdate();
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (has_final_record_) return false;
+  const proto::EarlierFile earlier = update_.artifacts().earlier_report();
+  lock.Release();
+  if (!earlier.has_path()) return true;
+  const std::string version = ReadPathVersion(path);
+  return version.empty() || version == earlier.version();
 }
 
 void JobRecorder::RecordFailure(const absl::Status& error) {
@@ -204,6 +302,7 @@ void JobRecorder::RecordFailure(const absl::Status& error) {
   SetSubmitterLock({});
   StoreUpdate([&](JobUpdate& update) {
     update.set_state(proto::JobSummary::FAILED);
+    if (!IsDetached()) update.mutable_artifacts()->set_is_discarding(true);
     update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
   });
 }
@@ -222,15 +321,17 @@ void JobRecorder::RecordProgress(const std::string& fork_id, bool has_clones) {
 }
 
 void JobRecorder::RecordUsage(uint64_t read_count, uint64_t cpu_us) {
-  const absl::MutexLock lock(&mutex_);
-  update_.set_read_count(read_count);
-  update_.set_cpu_us(cpu_us);
+  SendUpdate([&](JobUpdate& update) {
+    update.set_read_count(read_count);
+    update.set_cpu_us(cpu_us);
+  });
 }
 
-void JobRecorder::ExitForRetry(const absl::Status& error) {
+void JobRecorder::ExitForRetry(const absl::Status& error, bool has_live_submitter) {
   std::cerr << absl::StrCat("flockfork: ", error.message(), "\n");
   StoreUpdate([&](JobUpdate& update) {
     update.set_requests_retry(true);
+    update.set_has_live_submitter(has_live_submitter);
     update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
   });
   _exit(EXIT_FAILURE);

@@ -17,11 +17,12 @@
 namespace flockfork {
 
 // Whether the `map` that has begun the shared file `destination` still exists, on any host.
-bool IsLockedBySubmitter(const proto::Destination& destination);
+// Returns Unimplemented if the file system cannot tell.
+absl::StatusOr<bool> IsLockedBySubmitter(const proto::Destination& destination);
 
-// A controller's connection to its job's record. In an attached job, only FinishJob waits for the
-// pool. In a detached job, each change but RecordProgress returns once it is durable, and the
-// process exits instead if the job has been killed or taken over.
+// A controller's connection to its job's record. In an attached job, only WaitForCommitPermit
+// needs a quorum. In a detached job, each change but RecordProgress returns once it is durable, and
+// the process exits instead if the job has been killed or taken over.
 //
 // It also records the temporary files of OutputFile, so a process has one and never destroys it.
 // Thread-safe.
@@ -51,8 +52,20 @@ class JobRecorder {
   proto::StagedFiles GetStagedFiles() const;
   // Must precede the publication of any of `files`.
   void RecordStagedFiles(const proto::StagedFiles& files);
+  // An attached job commits only after its record says that it may. So `kill` needs no fence for
+  // one that has not asked. The request precedes the fork, which needs a quorum too.
+  void RequestCommitPermit();
+  absl::Status WaitForCommitPermit();
   // Must precede CommitDestination.
-  void RecordCommit(uint64_t read_count, uint64_t cpu_us);
+  void RecordCommit();
+  void RecordPublication();
+  // Says that the recorded destination and files are deleted, and can never be published.
+  void RecordFence();
+
+  // Lets the pool end an attached job without its `map`. The process must have one thread.
+  void RecordEarlierFiles(const proto::EarlierFile& output, const proto::EarlierFile& report);
+  // False if the pool has ended this attached job, or if another process has written its report.
+  bool MayReplaceReport(const std::string& path);
   // Must precede the cleanup after `error`. A detached controller exits without one if another
   // host can continue the job.
   void RecordFailure(const absl::Status& error);
@@ -60,7 +73,7 @@ class JobRecorder {
   void RecordProgress(const std::string& fork_id, bool has_clones);
   void RecordUsage(uint64_t read_count, uint64_t cpu_us);
   // Makes the daemon start the job on another host, if it has attempts left.
-  [[noreturn]] void ExitForRetry(const absl::Status& error);
+  [[noreturn]] void ExitForRetry(const absl::Status& error, bool has_live_submitter = false);
   // `message` is the summary, or the cause of the failure.
   void FinishJob(proto::JobSummary::State state, const std::string& message);
   bool IsFinished() const;
@@ -72,6 +85,8 @@ class JobRecorder {
   uint64_t SendUpdate(Change change);
   void StoreUpdate(Change change);
   void WaitUntilStored(uint64_t sequence_number, TimePoint deadline);
+  // Waits briefly, so that a healthy pool has the update before its effects.
+  void WaitForLastUpdate();
   void RecordTemporaryPath(const std::string& path);
   void SetSubmitterLock(UniqueFd fd);
   void ConnectToPool() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -92,6 +107,12 @@ class JobRecorder {
   proto::JobUpdate update_ ABSL_GUARDED_BY(mutex_);
   uint64_t sent_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t stored_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The last update that was stored while the job was not killed, over all connections.
+  uint64_t accepted_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t permit_sequence_number_ ABSL_GUARDED_BY(mutex_) = 0;
+  int connection_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Without those that the daemon has refused.
+  bool is_killed_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_final_record_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace flockfork
