@@ -19,6 +19,8 @@ without a range, and only that can show an empty input. A stream must have the s
 reply. If a body has neither a size nor chunks, two downloads must end at the same byte. The retry timeout starts again
 when a download gets further than before.
 
+A reply with only the start of a range failed the job; the rest is now requested (`ServerCanLimitTheSizeOfARange`).
+
 ## Rejected
 
 Refusing such servers would end CGI and HTTP/1.0 sources. The first version trusted the size in a 206 reply to a request

@@ -1,8 +1,13 @@
 #include "cli/map_program.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <map>
 
 #include "genomics/profiles/profile_file.h"
+#include "map/executable_file.h"
+#include "protocol/map/shim_config.h"
 
 namespace flockfork {
 namespace {
@@ -56,7 +61,16 @@ void AddMapProgramOptions(CLI::App& command, MapProgram& program) {
 absl::Status ExecuteWithShim(const GuestLaunchOptions& options,
                              const std::vector<std::string>& command) {
   FF_RETURN_IF_ERROR(PreloadLibrary("libflockfork_map.so"));
-  return ExecuteGuest(options, command);
+  constexpr char kEnvPath[] = "/usr/bin/env";
+  std::vector<std::string> arguments = command;
+  const ShimConfig config = ImportShimConfig().value_or(ShimConfig());
+  // Only a process with the shim can start the tracer of a launcher that bypasses it.
+  if (std::ranges::any_of(config.inputs, &ShimInput::is_substitute) &&
+      command[0].find('=') == std::string::npos && access(kEnvPath, X_OK) == 0 &&
+      BypassesShim(FindExecutable(command[0].c_str(), /*searches_path=*/true))) {
+    arguments.insert(arguments.begin(), kEnvPath);
+  }
+  return ExecuteGuest(options, arguments);
 }
 
 }  // namespace flockfork

@@ -5,7 +5,8 @@ flockfork_add_library(map SOURCES ${command_sources}
 file(GLOB_RECURSE shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources} executable_file.cc)
 # The shim executes it, also in a container whose image has only glibc.
-add_executable(flockfork-trace tracer/main.cc tracer/traced_call.cc executable_file.cc
+add_executable(flockfork-trace tracer/main.cc tracer/substitute_call.cc
+  tracer/traced_call.cc executable_file.cc
   shim/descriptors.cc shim/loaded_file_log.cc shim/runtime/private_heap.cc
   shim/runtime/static_abseil.cc)
 set_target_properties(flockfork-trace PROPERTIES

@@ -113,8 +113,9 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
   return absl::OkStatus();
 }
 
-absl::Status FetchRange(const proto::Location& location, uint64_t offset,
-                        std::span<char> destination, const StorageAccess& access) {
+// Returns the number of bytes that the server has sent, which can limit the size of a range.
+absl::StatusOr<size_t> FetchRangeStart(const proto::Location& location, uint64_t offset,
+                                       std::span<char> destination, const StorageAccess& access) {
   FF_ASSIGN_OR_RETURN(HttpRequest request, MakeGetRequest(location, access.credentials));
   const std::string range = absl::StrCat(offset, "-", offset + destination.size() - 1);
   const bool has_etag = !location.etag().empty();
@@ -139,16 +140,30 @@ absl::Status FetchRange(const proto::Location& location, uint64_t offset,
                : response.GetHeader("last-modified") != location.last_modified()) {
     return MakeChangeError();
   }
-  const bool is_whole = destination.size() == location.size_bytes() && response.status_code == kOk;
-  const std::string expected_range = absl::StrCat("bytes ", range, "/", location.size_bytes());
-  if (response.body_bytes == destination.size() &&
-      (is_whole || response.GetHeader("content-range") == expected_range)) {
-    return absl::OkStatus();
+  const auto format_range = [&](uint64_t size_bytes) {
+    return absl::StrCat("bytes ", offset, "-", offset + size_bytes - 1, "/", location.size_bytes());
+  };
+  const uint64_t body_bytes = response.body_bytes;
+  const bool is_whole = body_bytes == location.size_bytes() && response.status_code == kOk;
+  if (body_bytes > 0 && body_bytes <= destination.size() &&
+      (is_whole || response.GetHeader("content-range") == format_range(body_bytes))) {
+    return body_bytes;
   }
   return absl::FailedPreconditionError(
       absl::StrFormat("it has changed during the job, or the server ignores ranges: a request for "
                       "\"%s\" got \"%s\"",
-                      expected_range, response.GetHeader("content-range")));
+                      format_range(destination.size()), response.GetHeader("content-range")));
+}
+
+absl::Status FetchRange(const proto::Location& location, uint64_t offset,
+                        std::span<char> destination, const StorageAccess& access) {
+  while (!destination.empty()) {
+    FF_ASSIGN_OR_RETURN(const size_t byte_count,
+                        FetchRangeStart(location, offset, destination, access));
+    offset += byte_count;
+    destination = destination.subspan(byte_count);
+  }
+  return absl::OkStatus();
 }
 
 // A thread downloads into a socket, whose buffer is the read-ahead.

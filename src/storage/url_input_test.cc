@@ -186,6 +186,18 @@ INSTANTIATE_TEST_SUITE_P(Servers, UrlReplyTest,
                                            ServerKind::kLength, ServerKind::kChunks,
                                            ServerKind::kClose, ServerKind::kRejectsRanges));
 
+TEST(UrlInputTest, ServerCanLimitTheSizeOfARange) {
+  const std::string content = kContent;
+  const TestServer server([&](const std::string& request) {
+    const size_t offset = std::stoul(request.substr(request.find("bytes=") + strlen("bytes=")));
+    return FormatReply("206 Part",
+                       absl::StrFormat("ETag: \"a\"\r\nContent-Range: bytes %d-%d/%d\r\n", offset,
+                                       offset, content.size()),
+                       content.substr(offset, 1));
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), content);
+}
+
 TEST(UrlInputTest, StreamOfAnotherVersionFails) {
   int request_count = 0;
   const TestServer server([&](const std::string&) {

@@ -5,10 +5,11 @@ import subprocess
 import sys
 
 import pytest
-from local_pool import FLOCKFORK_PATH
+from local_pool import FLOCKFORK_PATH, get_guest_path
 from map_jobs import MapJob, generate_reads
 
 READS = generate_reads()[:1]
+MISSING_SHIM_ERROR = "which is statically linked"
 MISSING_FILE_ERROR = "No such file or directory"
 
 
@@ -48,18 +49,39 @@ def test_derived_path_is_refused(shared_pool, tmp_path, index_directory, script)
 
 
 @pytest.mark.parametrize("program", ["env -i wc", "busybox wc"])
-@pytest.mark.parametrize("step", ["earlier", "link", "task", "later"])
-def test_program_without_shim_cannot_open_the_input(shared_pool, tmp_path, program, step):
-    script = f"""import subprocess, sys
-open(sys.argv[1]).read(); subprocess.check_call([*{program.split()}, sys.argv[1]])"""
+@pytest.mark.parametrize("step", ["earlier", "link", "indirect", "task", "later"])
+def test_program_without_shim_is_refused(shared_pool, tmp_path, program, step):
+    """Each caller ignores the program's exit status."""
+    script = f"import os, sys; open(sys.argv[1]).read(); os.system('{program} ' + sys.argv[1])"
     command = {
-        "earlier": ["sh", "-ec", f"{program} $0; cat $0", "{}"],
-        "link": ["sh", "-ec", f"ln -s $0 link; {program} link; cat $0", "{}"],
+        "earlier": ["sh", "-c", f"{program} $0; cat $0", "{}"],
+        "link": ["sh", "-c", f"ln -s $0 link; {program} link; cat $0", "{}"],
+        "indirect": ["sh", "-c", f"echo $0 | env -i xargs {program}; cat $0", "{}"],
         "task": [sys.executable, "-c", script, "{}"],
-        "later": ["sh", "-ec", f"cat $0; {program} $0", "{}"],
+        "later": ["sh", "-c", f"cat $0; {program} $0; true", "{}"],
     }[step]
     result = run_with_substitute(shared_pool, tmp_path, command)
-    assert result.returncode == 1 and MISSING_FILE_ERROR in result.stderr
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
+
+
+@pytest.mark.parametrize("step, expected_status", [("busybox md5sum $0", 1), ("test -f $0", 0)])
+def test_static_shell_can_only_pass_the_path_on(shared_pool, tmp_path, step, expected_status):
+    command = ["busybox", "sh", "-c", f"{step}; /bin/cat $0; true", "{}"]
+    result = run_with_substitute(shared_pool, tmp_path, command)
+    assert result.returncode == expected_status, result.stderr
+    assert (MISSING_SHIM_ERROR if expected_status else "1,200 reads") in result.stderr
+
+
+@pytest.mark.parametrize("function", ["execl", "execlp", "execle"])
+def test_variadic_exec_is_checked(shared_pool, tmp_path, function):
+    script = f"""import ctypes, os, sys
+arguments = map(os.fsencode, sys.argv[1:2] + sys.argv[1:])
+ctypes.CDLL(None).{function}(*arguments, None, None)"""
+    launcher = [sys.executable, "-c", script, str(get_guest_path("write_file"))]
+    command = ["sh", "-c", '"$@" written; "$@" $0; cat $0', "{}", *launcher]
+    result = run_with_substitute(shared_pool, tmp_path, command)
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
+    assert (tmp_path / "written").exists()
 
 
 def test_inline_system_call_cannot_open_the_input(shared_pool, tmp_path):
@@ -103,9 +125,10 @@ def test_script_can_test_resolve_and_pass_on_the_path(shared_pool, tmp_path, scr
         "touch empty; [ -s empty ] || echo {size}",
     ],
 )
-def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, script):
+@pytest.mark.parametrize("shell", ["sh", "busybox sh"])
+def test_substitute_has_the_size_of_the_input(shared_pool, tmp_path, shell, script):
     size_bytes = len(gzip.compress("".join(READS[0]).encode()))
-    command = ["sh", "-c", script.format(size=size_bytes) + "; /bin/cat $0", "{}"]
+    command = [*shell.split(), "-c", script.format(size=size_bytes) + "; /bin/cat $0", "{}"]
     result = run_with_substitute(shared_pool, tmp_path, command)
     assert result.returncode == 0, result.stderr
     assert (tmp_path / "output").read_text() == f"{size_bytes}\n" + "".join(READS[0])
@@ -161,12 +184,20 @@ def test_script_can_repeat_the_input_if_the_command_does(shared_pool, tmp_path):
     assert (tmp_path / "output").read_text().split()[::2] == "".join(READS[0]).split()
 
 
-@pytest.mark.parametrize("shell", ["sh", "busybox sh"])
-def test_program_without_shim_cannot_read_only_the_first_lane(shared_pool, tmp_path, shell):
-    job = MapJob(tmp_path, [*shell.split(), "-ec", "busybox wc $0; /bin/cat $0", "{}"], READS)
+@pytest.mark.parametrize(
+    "shell, step",
+    [
+        ("sh", "busybox wc $0"),
+        ("busybox sh", "busybox wc $0"),
+        ("sh", "etcdctl snapshot status $0"),
+    ],
+)
+def test_program_that_would_read_only_the_first_lane_is_refused(shared_pool, tmp_path, shell, step):
+    """etcdctl stands for any dynamically linked Go program."""
+    job = MapJob(tmp_path, [*shell.split(), "-c", f"{step}; /bin/cat $0", "{}"], READS)
     job.input_names = ["reads1,reads1"]
     result = job.run_map(shared_pool, check=False)
-    assert result.returncode == 1 and MISSING_FILE_ERROR in result.stderr
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
 
 
 @pytest.mark.parametrize("arguments", ["2, path, 0", "257, -100, path, 0", "437, -100, path, how"])

@@ -1,5 +1,6 @@
 #include "map/shim/executed_program.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <elf.h>
 #include <fcntl.h>
@@ -64,7 +65,7 @@ bool HasExecutableFormat(const std::string& path) {
 }
 
 std::optional<TracerCall> CreateTracerCall(const std::string& program_path,
-                                           const std::string& socket_path, char* const* arguments,
+                                           const ShimConfig& config, char* const* arguments,
                                            char* const* environment) {
   const std::string tracer_path = GetShimDirectory() + tracer_command::kRelativePath;
   if (!HasExecutableFormat(program_path) || access(tracer_path.c_str(), X_OK) != 0) {
@@ -74,8 +75,10 @@ std::optional<TracerCall> CreateTracerCall(const std::string& program_path,
   const auto store_string = [&call](std::string text) {
     return call.strings.emplace_front(std::move(text)).data();
   };
-  call.arguments = {store_string(tracer_path), store_string(socket_path),
-                    store_string(program_path)};
+  std::vector<int64_t> sizes;
+  for (const ShimInput& input : config.inputs) sizes.push_back(input.size_bytes);
+  call.arguments = {store_string(tracer_path), store_string(config.socket_path),
+                    store_string(absl::StrJoin(sizes, ",")), store_string(program_path)};
   for (; *arguments != nullptr; ++arguments) call.arguments.push_back(*arguments);
   call.arguments.push_back(nullptr);
   for (; environment != nullptr && *environment != nullptr; ++environment) {
@@ -131,10 +134,8 @@ absl::StatusOr<std::optional<TracerCall>> LogExecutedProgram(const char* file, b
     for (char* const* word = arguments + 1; *word != nullptr; ++word) words.emplace_back(*word);
     const bool is_launcher = std::ranges::count(words, config.inputs[0].argument) > 0;
     FF_RETURN_IF_ERROR(LogArgumentFiles(words, is_launcher));
-    // It can be the program of the job, which could not be forked with a tracer.
-    if (is_launcher && IsGoProgram(program_path)) return std::nullopt;
   }
-  return CreateTracerCall(program_path, config.socket_path, arguments, environment);
+  return CreateTracerCall(program_path, config, arguments, environment);
 }
 
 }  // namespace flockfork

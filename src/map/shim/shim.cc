@@ -13,6 +13,7 @@
 
 #include "base/standard_descriptors.h"
 #include "base/text_file.h"
+#include "map/executable_file.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/index_id.h"
 #include "map/shim/inherited_files.h"
@@ -79,6 +80,11 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (!has_input_argument_ || clone_pid_ != 0) return;
   RecordLauncherDescriptors();
+  // CheckSandbox would refuse a Go launcher for its flockfork-trace.
+  if (IsGoProgram("/proc/self/exe") &&
+      FindField(ReadTextFile("/proc/self/status").value_or(""), "TracerPid") != "0") {
+    return;
+  }
   LeaveInitProcess().IgnoreError();  // CheckSandbox refuses a process that still has PID 1.
   // Asking now lets the command refuse or replace the arguments before the index is loaded. After a
   // failure, OpenInput asks again.
@@ -146,7 +152,9 @@ std::optional<TracerCall> Shim::InterceptExecute(const char* file, bool searches
       std::string_view(program_invocation_short_name) == "bwrap") {
     ExitIfFailed(CheckShimIsInherited());
   }
-  if (is_forking_ || (clone_pid_ == 0 && !HasResidentLog())) return std::nullopt;
+  const bool needs_tracer = clone_pid_ != 0 || HasResidentLog() ||
+                            std::ranges::any_of(config_.inputs, &ShimInput::is_substitute);
+  if (is_forking_ || !needs_tracer) return std::nullopt;
   auto call = LogExecutedProgram(file, searches_path, arguments, environment, config_);
   ExitIfFailed(call.status());
   return *std::move(call);

@@ -1,4 +1,5 @@
 // protocol/map/tracer_command.h describes this program.
+#include <absl/strings/str_split.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
@@ -12,6 +13,7 @@
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
 #include "protocol/map/tracer_command.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -19,16 +21,22 @@ namespace {
 constexpr int kSystemCallSignal = SIGTRAP | 0x80;
 constexpr int kExecutionFailureStatus = 127;
 
+struct TracerOptions {
+  std::string socket_path;
+  std::vector<int64_t> input_sizes;
+};
+
 // Returns once no thread is traced.
-void ServeStops(const std::string& socket_path) {
+void ServeStops(const TracerOptions& options) {
   int wait_status = 0;
   for (pid_t tid = 0; (tid = waitpid(-1, &wait_status, __WALL)) > 0;) {
     if (!WIFSTOPPED(wait_status)) continue;
     const int event = wait_status >> 16;
     const intptr_t signal_number = WSTOPSIG(wait_status);
     if (signal_number == kSystemCallSignal) {
-      ptrace(InspectSystemCall(tid, socket_path) ? PTRACE_SYSCALL : PTRACE_DETACH, tid, nullptr,
-             nullptr);
+      ptrace(InspectSystemCall(tid, options.socket_path, options.input_sizes) ? PTRACE_SYSCALL
+                                                                              : PTRACE_DETACH,
+             tid, nullptr, nullptr);
     } else if (event == PTRACE_EVENT_STOP && signal_number != SIGTRAP) {
       ptrace(PTRACE_LISTEN, tid, nullptr, nullptr);  // A group-stop.
     } else {
@@ -37,7 +45,7 @@ void ServeStops(const std::string& socket_path) {
   }
 }
 
-void RunTracer(pid_t pid, int connection_fd, const std::string& socket_path) {
+void RunTracer(pid_t pid, int connection_fd, const TracerOptions& options) {
   setsid();
   pid_t tracer_pid = getpid();
   SendAll(connection_fd, &tracer_pid, sizeof tracer_pid);
@@ -52,11 +60,11 @@ void RunTracer(pid_t pid, int connection_fd, const std::string& socket_path) {
   // The readers of the program's pipes must not wait for this process.
   close_range(0, kControlSocketFd - 1, /*flags=*/0);
   close_range(kFileLogFd + 1, UINT32_MAX, /*flags=*/0);
-  ServeStops(socket_path);
+  ServeStops(options);
 }
 
 // Returns once the calling process is traced, or ptrace(2) has been refused.
-void StartTracer(const std::string& socket_path) {
+void StartTracer(const TracerOptions& options) {
   absl::StatusOr<SocketPair> sockets = CreateSocketPair(SOCK_STREAM);
   const pid_t pid = getpid();
   // An init process would adopt the tracer, and might wait for it.
@@ -64,7 +72,7 @@ void StartTracer(const std::string& socket_path) {
   if (child_pid < 0) return;
   if (child_pid == 0) {
     sockets->local.Reset();
-    if (fork() == 0) RunTracer(pid, sockets->remote.Get(), socket_path);
+    if (fork() == 0) RunTracer(pid, sockets->remote.Get(), options);
     _exit(EXIT_SUCCESS);
   }
   sockets->remote.Reset();
@@ -94,12 +102,16 @@ std::vector<char*> RestoreEnvironment() {
 }  // namespace flockfork
 
 int main(int argc, char** argv) {
-  if (argc < 4) {
+  if (argc < 5) {
     flockfork::map_protocol::PrintErrorAndExit(
         absl::InvalidArgumentError("flockfork-trace is an internal program of flockfork map"));
   }
-  flockfork::StartTracer(argv[1]);
-  execve(argv[2], argv + 3, flockfork::RestoreEnvironment().data());
-  flockfork::map_protocol::PrintError(flockfork::MakeErrnoError("cannot execute %s", argv[2]));
+  flockfork::TracerOptions options{argv[1]};
+  for (const absl::string_view size : absl::StrSplit(argv[2], ',')) {
+    options.input_sizes.push_back(static_cast<int64_t>(flockfork::ParseNumber(size)));
+  }
+  flockfork::StartTracer(options);
+  execve(argv[3], argv + 4, flockfork::RestoreEnvironment().data());
+  flockfork::map_protocol::PrintError(flockfork::MakeErrnoError("cannot execute %s", argv[3]));
   return flockfork::kExecutionFailureStatus;
 }

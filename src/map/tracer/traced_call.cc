@@ -1,5 +1,6 @@
 #include "map/tracer/traced_call.h"
 
+#include <fcntl.h>
 #include <linux/audit.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
@@ -8,10 +9,13 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <filesystem>
 
 #include "map/executable_file.h"
 #include "map/shim/loaded_file_log.h"
+#include "map/shim/runtime/clone_marker.h"
+#include "map/tracer/substitute_call.h"
 #include "protocol/map/control_protocol.h"
 #include "system/procfs.h"
 
@@ -87,11 +91,7 @@ class TracedCall {
   }
 
   std::string ReadPath(int directory_fd, uint64_t address) const {
-    std::array<char, PATH_MAX + 1> bytes{};
-    const iovec local{bytes.data(), PATH_MAX};
-    const iovec remote{reinterpret_cast<void*>(address), PATH_MAX};
-    process_vm_readv(tid_, &local, 1, &remote, 1, /*flags=*/0);
-    return LocatePath(directory_fd, bytes.data());
+    return LocatePath(directory_fd, ReadTraceeString(tid_, address));
   }
 
   fs::path ReadExecutablePath() const { return ReadProcLink(tid_, "exe").value_or(""); }
@@ -127,16 +127,37 @@ class TracedCall {
 
 }  // namespace
 
-bool InspectSystemCall(pid_t tid, const std::string& socket_path) {
+std::string ReadTraceeString(pid_t tid, uint64_t address) {
+  std::array<char, PATH_MAX + 1> bytes{};
+  const iovec local{bytes.data(), PATH_MAX};
+  const iovec remote{reinterpret_cast<void*>(address), PATH_MAX};
+  process_vm_readv(tid, &local, 1, &remote, 1, /*flags=*/0);
+  return bytes.data();
+}
+
+bool InspectSystemCall(pid_t tid, const std::string& socket_path,
+                       std::span<const int64_t> input_sizes) {
   __ptrace_syscall_info information{};
   ptrace(PTRACE_GET_SYSCALL_INFO, tid, sizeof information, &information);
-  if (information.op != PTRACE_SYSCALL_INFO_ENTRY || information.arch != AUDIT_ARCH_X86_64)
-    return true;
+  if (information.arch != AUDIT_ARCH_X86_64) return true;
   TracedCall call(tid);
-  const absl::Status status = call.LogCall(information.entry.nr, information.entry.args);
+  absl::Status status;
+  if (information.op == PTRACE_SYSCALL_INFO_ENTRY) {
+    status = call.LogCall(information.entry.nr, information.entry.args);
+  } else if (information.op == PTRACE_SYSCALL_INFO_EXIT && information.exit.rval == -ENOENT) {
+    status = CompleteSubstituteCall(tid, input_sizes);
+  }
   if (status.ok()) return !call.NeedsDetachment();
   ptrace(PTRACE_SETOPTIONS, tid, nullptr, intptr_t{PTRACE_O_EXITKILL});
-  map_protocol::ReportFailureAndExit(socket_path, status);
+  const std::optional<pid_t> clone_pid = FindClonePid();
+  if (!clone_pid.has_value()) map_protocol::ReportFailureAndExit(socket_path, status);
+  // The task's process might ignore the failure. This process has no standard error of its own.
+  const UniqueFd error_fd(
+      open(GetProcPath(*clone_pid, "fd/2").c_str(), O_WRONLY | O_APPEND | O_NONBLOCK | O_CLOEXEC));
+  dup2(error_fd.Get(), STDERR_FILENO);
+  map_protocol::PrintError(status);
+  kill(*clone_pid, SIGKILL);
+  _exit(EXIT_FAILURE);
 }
 
 }  // namespace flockfork

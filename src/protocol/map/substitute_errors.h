@@ -16,4 +16,13 @@ inline absl::Status MakeDerivedPathError(const std::string& path) {
       path));
 }
 
+inline absl::Status MakeMissingShimError(const std::string& program_path) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "only the forked process can open the input, not %s, which is statically linked, is written "
+      "in Go, or lacks LD_PRELOAD and FLOCKFORK_* in its environment; for a compressed file, "
+      "lanes, "
+      "a stream or a resident parent, {} names no real file",
+      program_path));
+}
+
 }  // namespace flockfork

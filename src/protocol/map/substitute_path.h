@@ -3,6 +3,9 @@
 // host and in every container, and only a process with the shim can open it.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <climits>
 #include <filesystem>
 
 namespace flockfork {
@@ -10,6 +13,26 @@ namespace flockfork {
 inline constexpr char kSubstituteDirectory[] = "/proc";
 // Has no separator at which a script could cut it, so it identifies a derived name.
 inline constexpr char kSubstituteNamePrefix[] = "flockforkreads";
+
+// A program sees a substitute as a regular file that it can only read.
+inline struct stat DescribeSubstitute(uint64_t inode, int64_t size_bytes) {
+  return {.st_ino = inode,
+          .st_nlink = 1,
+          .st_mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH,
+          .st_size = size_bytes,
+          .st_blksize = PIPE_BUF,
+          .st_blocks = (size_bytes + S_BLKSIZE - 1) / S_BLKSIZE};
+}
+
+inline struct statx ConvertToStatx(const struct stat& substitute) {
+  return {.stx_mask = STATX_BASIC_STATS,
+          .stx_blksize = static_cast<uint32_t>(substitute.st_blksize),
+          .stx_nlink = 1,
+          .stx_mode = static_cast<uint16_t>(substitute.st_mode),
+          .stx_ino = substitute.st_ino,
+          .stx_size = static_cast<uint64_t>(substitute.st_size),
+          .stx_blocks = static_cast<uint64_t>(substitute.st_blocks)};
+}
 
 // Like realpath(3), but the last entry, or the target of a link there, can be missing.
 inline std::filesystem::path ResolveMissingPath(std::filesystem::path path) {

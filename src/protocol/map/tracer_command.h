@@ -1,7 +1,7 @@
-// flockfork-trace CONTROL_SOCKET_PATH PROGRAM_PATH ARGV...
+// flockfork-trace CONTROL_SOCKET_PATH INPUT_SIZES PROGRAM_PATH ARGV...
 //
 // Executes a program that does not load the shim. A detached process traces it and its descendants,
-// and logs their files as the shim would.
+// and logs their files as the shim would. INPUT_SIZES has the size of each input, with commas.
 #pragma once
 
 #include <string_view>

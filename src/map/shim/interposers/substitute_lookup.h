@@ -25,25 +25,14 @@ inline const ShimInput* FindFailedSubstitute(bool has_failed, int directory_fd, 
 inline int CompleteStat(int result, int directory_fd, const char* path, struct stat* status) {
   const ShimInput* const input = FindFailedSubstitute(result != 0, directory_fd, path);
   if (input == nullptr) return result;
-  *status = {.st_ino = input->inode,
-             .st_nlink = 1,
-             .st_mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH,
-             .st_size = input->size_bytes,
-             .st_blksize = PIPE_BUF,
-             .st_blocks = (input->size_bytes + S_BLKSIZE - 1) / S_BLKSIZE};
+  *status = DescribeSubstitute(input->inode, input->size_bytes);
   return 0;
 }
 
 inline int CompleteStat(int result, int directory_fd, const char* path, struct statx* status) {
   struct stat fields {};
   if (result == 0 || CompleteStat(result, directory_fd, path, &fields) != 0) return result;
-  *status = {.stx_mask = STATX_BASIC_STATS,
-             .stx_blksize = static_cast<uint32_t>(fields.st_blksize),
-             .stx_nlink = 1,
-             .stx_mode = static_cast<uint16_t>(fields.st_mode),
-             .stx_ino = fields.st_ino,
-             .stx_size = static_cast<uint64_t>(fields.st_size),
-             .stx_blocks = static_cast<uint64_t>(fields.st_blocks)};
+  *status = ConvertToStatx(fields);
   return 0;
 }
 
