@@ -9,7 +9,7 @@ from local_pool import FLOCKFORK_PATH, get_guest_path
 from map_jobs import MapJob, generate_reads
 
 READS = generate_reads()[:1]
-MISSING_SHIM_ERROR = "which is statically linked"
+MISSING_SHIM_ERROR = "opens the input without the shim"
 MISSING_FILE_ERROR = "No such file or directory"
 
 

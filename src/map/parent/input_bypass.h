@@ -11,14 +11,11 @@
 #include "base/status.h"
 #include "genomics/profiles/profile_evaluation.h"
 #include "map/parent/command_template.h"
+#include "protocol/map/substitute_errors.h"
 
 namespace flockfork {
 
-inline constexpr char kInputBypassCause[] =
-    "a wrapper must keep LD_PRELOAD and FLOCKFORK_*, as in LD_PRELOAD=LIBRARY:$LD_PRELOAD, and map "
-    "sees only opens through glibc, which Go and statically linked programs bypass";
-
-// Finds such a program before it has processed the whole input on this host.
+// Finds a program with kInputBypassCause before it has processed the whole input on this host.
 class InputBypassDetector {
  public:
   // The arguments must outlive the object.

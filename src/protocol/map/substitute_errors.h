@@ -16,13 +16,15 @@ inline absl::Status MakeDerivedPathError(const std::string& path) {
       path));
 }
 
+inline constexpr char kInputBypassCause[] =
+    "a wrapper must keep LD_PRELOAD and FLOCKFORK_*, as in LD_PRELOAD=LIBRARY:$LD_PRELOAD, and map "
+    "sees only opens through glibc, which Go and statically linked programs bypass";
+
 inline absl::Status MakeMissingShimError(const std::string& program_path) {
   return absl::FailedPreconditionError(absl::StrFormat(
-      "only the forked process can open the input, not %s, which is statically linked, is written "
-      "in Go, or lacks LD_PRELOAD and FLOCKFORK_* in its environment; for a compressed file, "
-      "lanes, "
-      "a stream or a resident parent, {} names no real file",
-      program_path));
+      "%s opens the input without the shim, but for a compressed file, lanes, a stream or a "
+      "resident parent, {} names no real file; %s",
+      program_path, kInputBypassCause));
 }
 
 }  // namespace flockfork
