@@ -9,6 +9,6 @@ recorded.
 
 **Fix.** A lane that may have a writer is written back, or on tmpfs checksummed, when it is opened.
 
-**Test.** `test_later_lane_that_is_written_through_a_mapping_fails_the_job`.
+**Test.** `CheckedFileReaderTest`. A first test with a whole job passed on the old code too, probably since the job read ahead.
 
 **Cost.** That work now precedes the job for such lanes, which include those of other users.

@@ -8,7 +8,7 @@ Found by a tester (a model) of the operator's tools.
 
 **Fix.** It compares them for each task, so later tasks get the parent's `/usr`. Executed programs count as read files.
 
-**Test.** `test_tasks_keep_the_packages_of_the_parent_after_an_upgrade_of_their_host`.
+**Test.** `test_tasks_get_the_packages_of_the_parent_after_an_upgrade_of_their_host`.
 
 **Cost.** About 15 `stat` calls for each task.
 

@@ -5,6 +5,7 @@
 #include <absl/synchronization/mutex.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/text_file.h"
@@ -65,7 +66,7 @@ std::string ComputeOperatingSystemDigest(const std::filesystem::path& root) {
   return ComputeDigest(description);
 }
 
-std::string GetOperatingSystemDigest() {
+std::string GetOperatingSystemDigest(int64_t time_ns) {
   struct CachedDigest {
     absl::Mutex mutex;
     std::vector<int64_t> change_times_ns ABSL_GUARDED_BY(mutex);
@@ -81,6 +82,7 @@ std::string GetOperatingSystemDigest() {
     stat(("/" / path).c_str(), &status);
     change_times_ns.push_back(ToNanoseconds(status.st_ctim));
   }
+  if (std::ranges::max(change_times_ns) >= time_ns) return "";
   const absl::MutexLock lock(&cached->mutex);
   if (std::exchange(cached->change_times_ns, change_times_ns) != change_times_ns) {
     cached->digest = ComputeOperatingSystemDigest();

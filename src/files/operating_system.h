@@ -1,6 +1,7 @@
 // What a host's own operating system can contribute to a view.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -11,8 +12,9 @@ namespace flockfork {
 // without /usr/local. It is empty on a system without a known package database.
 std::string ComputeOperatingSystemDigest(const std::filesystem::path& root = "/");
 
-// The same for this host. It is computed again only after one of its sources has changed.
-std::string GetOperatingSystemDigest();
+// The same for this host. It is computed again only after one of its sources has changed, and is
+// empty if that was at `time_ns` or later.
+std::string GetOperatingSystemDigest(int64_t time_ns = INT64_MAX);
 
 // Returns the absolute paths at which programs of this host receive on Unix sockets.
 std::vector<std::string> ListHostSockets();

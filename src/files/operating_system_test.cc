@@ -25,5 +25,10 @@ TEST(OperatingSystemTest, DigestCoversVersionsAndAddedProgramsButNotLocalFiles) 
   EXPECT_NE(write_file("usr/bin/aligner", ""), digest);
 }
 
+TEST(OperatingSystemTest, DigestOfAnEarlierTimeIsUnknown) {
+  EXPECT_NE(GetOperatingSystemDigest(), "");
+  EXPECT_EQ(GetOperatingSystemDigest(/*time_ns=*/1), "");
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -1,28 +1,25 @@
 #include "worker/read_file_check.h"
 
-#include <absl/synchronization/mutex.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 
+#include "process/mounts.h"
+#include "proto/map_task.pb.h"
 #include "protocol/map/file_log_format.h"
+#include "protocol/view_inode.h"
 
 namespace flockfork {
 namespace {
 
-// Inode numbers are not stable on every file system, and a new hard link sets the change time.
-using SizeAndTime = std::pair<uint64_t, int64_t>;
-
-struct FirstRead {
-  SizeAndTime version;
-  bool is_shared = false;  // The worker saw that version too, so it was no private copy.
-};
-
-struct FirstReads {
-  absl::Mutex mutex;
-  std::map<std::string, FirstRead> by_path ABSL_GUARDED_BY(mutex);
-};
+constexpr int64_t kZfsMagic = 0x2fc12fc1;
+constexpr int64_t kLocalTypes[] = {EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                   F2FS_SUPER_MAGIC,      TMPFS_MAGIC,     SQUASHFS_MAGIC,
+                                   OVERLAYFS_SUPER_MAGIC, kZfsMagic,       EROFS_SUPER_MAGIC_V1};
 
 bool IsVolatilePath(const std::string& path) {
   constexpr const char* kPrefixes[] = {"/proc/", "/run/", "/sys/"};
@@ -31,35 +28,86 @@ bool IsVolatilePath(const std::string& path) {
          path.ends_with(".pyc");
 }
 
-absl::Status CheckVersion(const std::string& path, const SizeAndTime& version) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return absl::OkStatus();  // It was temporary.
-  const bool is_shared = version == SizeAndTime(status.st_size, ToNanoseconds(status.st_mtim));
-  static auto& reads = *new FirstReads;
-  const absl::MutexLock lock(&reads.mutex);
-  const FirstRead& first = reads.by_path.insert({path, {version, is_shared}}).first->second;
-  if (first.version == version || (!is_shared && !first.is_shared)) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "each task opens ", path,
-      " after the fork point, and that file has changed during the job; repeat the job"));
+// A new hard link or mode sets only the change time, and a rename also that of the directory.
+int64_t GetUpdateTime(const std::filesystem::path& path, const struct stat& status) {
+  std::error_code error;
+  struct stat directory {};
+  stat(canonical(path, error).parent_path().c_str(), &directory);
+  return std::min(ToNanoseconds(status.st_ctim),
+                  std::max(ToNanoseconds(status.st_mtim), ToNanoseconds(directory.st_mtim)));
 }
+
+class ReadFileLister {
+ public:
+  explicit ReadFileLister(int64_t start_time_ns) : start_time_ns_(start_time_ns) {
+    stat("/", &root_status_);
+    list_.set_boot_id(GetBootId());
+  }
+
+  void AddFile(const std::string& path, const FileLogEntry& entry) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0) return;  // It was temporary.
+    proto::ReadFileList::File& file = *list_.add_files();
+    file.set_path(path);
+    file.set_size_bytes(entry.version.size_bytes);
+    file.set_modification_time_ns(entry.modification_time_ns);
+    file.set_is_current(std::cmp_equal(status.st_size, file.size_bytes()) &&
+                        ToNanoseconds(status.st_mtim) == file.modification_time_ns());
+    const int64_t type = GetFileSystemType(path, status.st_dev);
+    const bool is_local_type = std::ranges::count(kLocalTypes, type) > 0;
+    // Beside a served root directory, another overlay is one of the host's own.
+    const bool is_served = type == OVERLAYFS_SUPER_MAGIC &&
+                           (status.st_dev == root_status_.st_dev ||
+                            GetFileSystemType("/", root_status_.st_dev) != OVERLAYFS_SUPER_MAGIC);
+    file.set_is_served(is_served);
+    file.set_is_local(is_local_type && !is_served);
+    // After a package upgrade, the worker has this host's /usr and its task the parent's.
+    const uint64_t inode = GetComparableInode(entry.version.inode);
+    if ((is_local_type || type == NFS_SUPER_MAGIC) && inode == GetComparableInode(status.st_ino)) {
+      file.set_inode(inode);
+    }
+    // A later time can be that of a file which the task has made without the shim's knowledge.
+    if (file.is_current() && ToNanoseconds(status.st_ctim) < start_time_ns_) {
+      file.set_update_time_ns(GetUpdateTime(path, status));
+    }
+  }
+
+  const proto::ReadFileList& GetList() const { return list_; }
+
+ private:
+  int64_t GetFileSystemType(const std::string& path, dev_t device) {
+    const auto [entry, is_new] = types_by_device_.try_emplace(device);
+    if (struct statfs file_system{}; is_new && statfs(path.c_str(), &file_system) == 0) {
+      entry->second = file_system.f_type;
+    }
+    return entry->second;
+  }
+
+  const int64_t start_time_ns_;
+  struct stat root_status_ {};
+  std::map<dev_t, int64_t> types_by_device_;
+  proto::ReadFileList list_;
+};
 
 }  // namespace
 
-absl::Status CheckReadFiles(int log_fd) {
-  std::set<std::pair<std::string, SizeAndTime>> reads;
+absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
+  std::map<std::tuple<std::string, uint64_t, uint64_t, int64_t>, FileLogEntry> reads;
   std::set<std::string> changed_paths;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, std::string path) {
     if (entry.access == FileAccess::kChange) {
       changed_paths.insert(std::move(path));
     } else if (entry.access == FileAccess::kRead && !IsVolatilePath(path)) {
-      reads.insert({path, {entry.version.size_bytes, entry.modification_time_ns}});
+      reads[{path, entry.version.inode, entry.version.size_bytes, entry.modification_time_ns}] =
+          entry;
     }
   }));
-  for (const auto& [path, version] : reads) {
-    if (!changed_paths.contains(path)) FF_RETURN_IF_ERROR(CheckVersion(path, version));
+  ReadFileLister lister(start_time_ns);
+  for (const auto& [key, entry] : reads) {
+    const std::string& path = std::get<std::string>(key);
+    if (!changed_paths.contains(path)) lister.AddFile(path, entry);
   }
-  return absl::OkStatus();
+  return lister.GetList().files().empty() ? "" : lister.GetList().SerializeAsString();
 }
 
 }  // namespace flockfork

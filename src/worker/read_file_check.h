@@ -1,12 +1,14 @@
 #pragma once
 
+#include <cstdint>
+#include <string>
+
 #include "base/status.h"
 
 namespace flockfork {
 
-// Reads the log of protocol/map/file_log_format.h of a task that has ended. Fails if that task and
-// an earlier one of this worker have read different versions at one path, which only a file system
-// that is not served allows. Thread-safe.
-absl::Status CheckReadFiles(int log_fd);
+// Returns a serialized proto::ReadFileList for the log of a task that began at `start_time_ns`, on
+// the clock of file times. It omits the files that the task has written.
+absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns);
 
 }  // namespace flockfork

@@ -98,7 +98,7 @@ class TaskExecution {
     FF_RETURN_IF_ERROR(CheckForbiddenOutputs());
     if (!crash_reason_.empty()) return MakeCrashError();
     FF_RETURN_IF_ERROR(CheckInputsWereRead());
-    FF_RETURN_IF_ERROR(CheckReadFiles(file_log_.Get()));
+    FF_ASSIGN_OR_RETURN(output_.read_files, ListReadFiles(file_log_.Get(), start_time_ns_));
     FF_RETURN_IF_ERROR(encoder_process_.WaitForExit());
     FF_ASSIGN_OR_RETURN(std::vector<TaskFile> read_files, encoder_process_.ReadExtractedFiles());
     std::ranges::move(read_files, std::back_inserter(output_.files));
@@ -300,6 +300,7 @@ class TaskExecution {
   }
 
   const TaskContext& context_;
+  const int64_t start_time_ns_ = ReadFileClockNanoseconds();
   TaskOutputEncoder encoder_;
   std::optional<SummaryBuilder> summary_;  // Gets the text instead of encoder_, except in a sample.
   std::optional<JobFile> run_file_;

@@ -14,6 +14,7 @@ from containers import GROUP_ID, USER_ID, Site
 from local_pool import FLOCKFORK_PATH, Argument, LocalPool, wait_until
 
 MEMBER_SCRIPT = Path(__file__).with_name("evaluating_member.py").read_text()
+MIRROR = f"{sys.executable} {Path(__file__).with_name('mirror_file_system.py')}"
 AS_USER = ["setpriv", f"--reuid={USER_ID}", f"--regid={GROUP_ID}", f"--groups={GROUP_ID + 1}"]
 
 

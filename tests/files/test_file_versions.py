@@ -1,11 +1,9 @@
 """The tasks of a job read one version of each file, on hosts that share no root directory."""
 
-import mmap
-import subprocess
 import sys
 
 import pytest
-from file_views import assign_boot_ids, run_view_pool
+from file_views import MIRROR, assign_boot_ids, run_view_pool
 from local_pool import wait_until
 
 # Prints each read's name with the label that its task finds at the path in its second argument.
@@ -20,15 +18,18 @@ READ_TEXT = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(READ_CO
 
 
 @pytest.fixture
-def shared_directory(tmp_path):
-    (tmp_path / "shared").mkdir()
-    return tmp_path / "shared"
+def export_directory(tmp_path):
+    """Each host of separate_view mounts it at ../mount."""
+    for name in ("export", "mount"):
+        (tmp_path / name).mkdir()
+    return tmp_path / "export"
 
 
 @pytest.fixture
-def separate_view(run_pool, shared_directory):
-    settings = {"files.host_paths": [str(shared_directory)]}
-    with run_view_pool(run_pool, 4, has_boot_ids=True, settings=settings) as view:
+def separate_view(run_pool, export_directory):
+    mount_point = export_directory.with_name("mount")
+    with run_view_pool(run_pool, 4, settings={"files.host_paths": [str(mount_point)]}) as view:
+        assign_boot_ids(view.pool, 4, f"{MIRROR} {export_directory} {mount_point}")
         yield view
 
 
@@ -41,10 +42,10 @@ def replace_label(path, text):
     path.with_suffix(".next").rename(path)
 
 
-def run_job_with_interruption(view, label_path, interrupt_job, *options):
+def run_job_with_interruption(view, program, interrupt_job, *options):
     """Calls `interrupt_job` once the job has output, and gives it further input afterwards."""
     output_path = view.shared_directory / "labels"
-    command = [*MAP, "--input=-", *options, "--", *format_program(label_path)]
+    command = [*MAP, "--input=-", *options, "--", *program]
     with open(output_path, "w") as output:
         job = view.pool.start_command(
             *view.format_prefix(), view.pool.flockfork_path, *command, stdout=output
@@ -57,26 +58,70 @@ def run_job_with_interruption(view, label_path, interrupt_job, *options):
     return job.returncode, errors, set(output_path.read_text().split()[1::2])
 
 
-def test_tasks_keep_the_packages_of_the_parent_after_an_upgrade_of_their_host(run_pool):
-    mount_script = """cd "$0"; cp /var/lib/dpkg/status .; echo $$ >pid
-        mount -B status /var/lib/dpkg/status"""
-    with run_view_pool(run_pool, 2) as view:
-        assign_boot_ids(view.pool, 2, mount_script)
-        directory = view.pool.directory / "host1"
-        label_path = "/usr/share/common-licenses/GPL"
-        (view.shared_directory / "label").write_text("upgraded")
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_shared_file_is_compared_across_hosts(separate_view, export_directory, is_replaced):
+    pool, label_path = separate_view.pool, export_directory.with_name("mount") / "label"
+    replace_label(export_directory / "label", "old")
 
-        def upgrade_package():
-            with open(directory / "status", "a") as status:
-                status.write("Package: upgraded\n")
-            pid = (directory / "pid").read_text().strip()
-            command = ["mount", "-B", view.shared_directory / "label", label_path]
-            subprocess.run(["nsenter", "-t", pid, "-m", *command], check=True)
+    def replace_host_and_label():
+        fork = pool.read_json("inspect", pool.read_json("forks")[-1]["fork_id"])
+        pool.inject_fault(fork["members"][-1]["host"], "kill")
+        replace_label(export_directory / ("label" if is_replaced else "log"), "new")
+
+    exit_status, errors, labels = run_job_with_interruption(
+        separate_view, format_program(label_path), replace_host_and_label, "--clones=1"
+    )
+    assert (exit_status, labels) == (int(is_replaced), {"old"}), errors
+    assert is_replaced == ("label after the fork point, and that file has changed" in errors)
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_served_file_is_compared_across_forks(run_pool, is_replaced):
+    with run_view_pool(run_pool, 3) as view:
+        view.run_script("mkdir ref next; echo old >ref/label; echo new >next/label")
+        view.run_script("touch -r ref/label next/label")
+
+        def restart_daemon():
+            view.run_script(f"{'mv ref old; mv next ref;' * is_replaced} touch ref/log log")
+            view.pool.inject_fault("host0", "restart")
 
         exit_status, errors, labels = run_job_with_interruption(
-            view, label_path, upgrade_package, "--clones=1"
+            view, format_program("ref/label"), restart_daemon, "--clones=2"
         )
-    assert (exit_status, labels) == (0, {"GNU"}), errors
+    assert (exit_status, labels) == (int(is_replaced), {"old"}), errors
+    assert is_replaced == ("ref/label" in errors and "has changed" in errors)
+
+
+def test_detached_parent_gets_no_later_shared_file(separate_view, export_directory):
+    view, label_path = separate_view, export_directory.with_name("mount") / "label"
+    replace_label(export_directory / "label", "old")
+    view.run_script("printf '>read\\nACGT\\n' >reads.fa")
+    view.run_flockfork("serve", "labels", "--detach", "--", *format_program(label_path))
+    command = [*MAP, "--parent=labels", "--clones=1", "--input=reads.fa"]
+    assert view.run_flockfork(*command).stdout == ">read old\n"
+    replace_label(export_directory / "log", "new")
+    assert view.run_flockfork(*command).stdout == ">read old\n"
+    replace_label(export_directory / "label", "new")
+    result = view.run_flockfork(*command, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert f"{label_path} after the fork point, and that file has changed since" in result.stderr
+
+
+def test_tasks_get_the_packages_of_the_parent_after_an_upgrade_of_their_host(run_pool):
+    mount_script = 'cp /var/lib/dpkg/status "$0"; mount -B "$0/status" /var/lib/dpkg/status'
+    label = "'served' if os.stat('/usr').st_dev == os.stat('/').st_dev else 'own'"
+    script = "import os\n" + SCRIPT.replace("open(sys.argv[2]).read().split()[0]", label)
+    with run_view_pool(run_pool, 2) as view:
+        assign_boot_ids(view.pool, 2, mount_script)
+
+        def upgrade_package():
+            with open(view.pool.directory / "host1/status", "a") as status:
+                status.write("Package: upgraded\n")
+
+        exit_status, errors, labels = run_job_with_interruption(
+            view, [sys.executable, "-c", script, "{}"], upgrade_package, "--clones=1"
+        )
+    assert (exit_status, labels) == (0, {"own", "served"}), errors
 
 
 def test_job_runs_from_a_virtual_environment_in_a_directory_with_new_outputs(separate_view):
@@ -94,17 +139,3 @@ print(f"{labels.LABEL}\\n" * count, end="")"""
         options += ["--clones=3", "--allow-split-dependence", f"--report=report{index}"]
         view.run_flockfork("map", *options, "--", "env/bin/python", "-c", script, "{}")
         assert view.run_script(f"uniq -c out/{index}").split() == [str(READ_COUNT), "7"]
-
-
-def test_later_lane_that_is_written_through_a_mapping_fails_the_job(shared_pool, tmp_path):
-    with open(tmp_path / "second.fa", "w+b") as file:
-        file.truncate(len(READ_TEXT))
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[:] = READ_TEXT.encode()
-            command = [*MAP, "--clones=1", "--input=-,second.fa", "--", "cat", "{}"]
-            job = shared_pool.start_command(*command, cwd=tmp_path, stdout=subprocess.DEVNULL)
-            job.stdin.write(READ_TEXT)  # Returns once the job has opened and reads its lanes.
-            job.stdin.flush()
-            mapping[-2] = ord("N")
-            errors = job.communicate(timeout=120)[1]
-    assert job.returncode == 1 and "second.fa" in errors and "was modified" in errors

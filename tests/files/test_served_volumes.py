@@ -1,14 +1,12 @@
 """The access to served volumes and their replacement, on hosts that share no root directory."""
 
-import sys
 from pathlib import Path
 
 import pytest
 from containers import GROUP_ID
-from file_views import AS_USER, run_view_pool
+from file_views import AS_USER, MIRROR, run_view_pool
 
 CHANGE_MESSAGE = "has changed on the parent's host"
-MIRROR = f"{sys.executable} {Path(__file__).with_name('mirror_file_system.py')}"
 
 
 @pytest.fixture(scope="module")
@@ -172,3 +170,23 @@ def test_copied_timestamps_of_a_directory_are_no_rename(view):
     with view.start_fork(prefix=format_mount_namespace(f"{MIRROR} export server")) as fork:
         view.run_script("touch sample/reads; touch -d yesterday sample; cp -a sample/. export/data")
         assert fork.evaluate("Path('server/data/ref/file').read_text()") == "label\n"
+
+
+def test_write_through_a_mapping_of_a_worker_is_noticed(view):
+    view.run_script("mkdir data; truncate -s 4096 data/written data/idle")
+    setup = """import time
+def write_mapping(name, value):
+    if name not in mappings:
+        mappings[name] = mmap.mmap(os.open(f"data/{name}", os.O_RDWR), 0)
+    mappings[name][0] = value
+mappings = {}
+if os.fork() == 0:
+    write_mapping("idle", 1); write_mapping("written", 1); os.mkdir("ready")
+    while not os.path.exists("forked"): time.sleep(0.01)
+    write_mapping("written", 2); os.mkdir("finished"); os._exit(0)
+while not os.path.exists("ready"): time.sleep(0.01)"""
+    with view.start_fork(setup=setup) as fork:
+        view.run_script("mkdir forked; until [ -d finished ]; do sleep 0.01; done")
+        assert fork.evaluate("Path('data/idle').read_bytes()[0]") == 1
+        result = fork.evaluate("Path('data/written').read_bytes()[0]")
+    assert result == 1 or CHANGE_MESSAGE in result["failure"]

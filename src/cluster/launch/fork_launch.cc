@@ -12,6 +12,7 @@
 #include "cluster/launch/monitored_page_source.h"
 #include "cluster/launch/task_source_probe.h"
 #include "cluster/provisioning/clone_provisioner.h"
+#include "cluster/resources/process_usage.h"
 #include "config/daemon_config.h"
 #include "files/source/reader_pool.h"
 #include "files/view/file_view.h"
@@ -294,7 +295,9 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   page_source_ = page_source.get();
   std::shared_ptr<FileOrigin> file_origin = captured_image_->stored_files;
   if (const auto& roots = captured_image_->file_roots) {
-    file_origin = std::make_shared<ReaderPool>(roots, *captured_image_->descriptor);
+    file_origin = std::make_shared<ReaderPool>(
+        roots, descriptor,
+        std::bind_front(ListProcessTree, static_cast<pid_t>(record_.parent_pid())));
   }
   FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, context_.files, std::move(spec), group,
                                             std::move(page_source), std::move(file_origin),

@@ -15,6 +15,7 @@
 #include "files/block_cache.h"
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
+#include "files/source/mapped_writes.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
 
@@ -84,8 +85,11 @@ class ReaderPool::Reader {
   UniqueFd socket_;
 };
 
-ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor)
-    : ReaderPool(std::move(roots), DescribeParent(descriptor)) {}
+ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor,
+                       ProcessLister list_processes)
+    : ReaderPool(std::move(roots), DescribeParent(descriptor)) {
+  list_processes_ = std::move(list_processes);
+}
 
 ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup)
     : roots_(std::move(roots)), setup_(std::move(setup)) {
@@ -116,6 +120,13 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
   --busy_count_;
   if (reader != nullptr) idle_readers_.push_back(std::move(reader));
   reader_released_.NotifyOne();
+}
+
+void ReaderPool::StartWatches() {
+  if (roots_->mount_watch == nullptr) return;
+  const MountTable& mounts = roots_->mount_watch->GetInitialMounts();
+  removal_watch_.emplace(roots_->directories.at("/").Get(), mounts);
+  if (list_processes_ != nullptr) ProtectSharedMappings(list_processes_(), mounts);
 }
 
 absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
@@ -183,14 +194,10 @@ void ReaderPool::ApplyRenameWatch(const std::string& path,
 absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery& query) {
   proto::FileResult result;
   if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
-    result.mutable_answer()->set_digest(GetOperatingSystemDigest());
+    result.mutable_answer()->set_digest(GetOperatingSystemDigest(roots_->fork_time_ns));
     return result;
   }
-  absl::call_once(removal_watch_flag_, [this] {
-    if (roots_->mount_watch == nullptr) return;
-    removal_watch_.emplace(roots_->directories.at("/").Get(),
-                           roots_->mount_watch->GetInitialMounts());
-  });
+  absl::call_once(watch_flag_, &ReaderPool::StartWatches, this);
   FF_ASSIGN_OR_RETURN(result, CallReader(query));
   FF_RETURN_IF_ERROR(CheckMount(query));
   proto::FileAnswer& answer = *result.mutable_answer();

@@ -2,6 +2,7 @@
 
 #include <absl/base/call_once.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,7 +18,11 @@ namespace flockfork {
 // The flockfork-file-reader processes of one parent, which start on demand. Thread-safe.
 class ReaderPool final : public FileOrigin {
  public:
-  ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor);
+  using ProcessLister = std::function<std::vector<pid_t>()>;
+
+  // `list_processes` returns the parent and its descendants. It can be null.
+  ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor,
+             ProcessLister list_processes = nullptr);
   // `roots` replaces the directory paths and the fork time of `setup`.
   ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup);
   ~ReaderPool() override;
@@ -29,6 +34,7 @@ class ReaderPool final : public FileOrigin {
 
   absl::StatusOr<std::unique_ptr<Reader>> AcquireReader();
   absl::StatusOr<proto::FileResult> CallReader(const proto::FileQuery& query);
+  void StartWatches();
   absl::Status CheckMount(const proto::FileQuery& query) const;
   void ApplyRenameWatch(const std::string& path, proto::FileAttributes& attributes) const;
   absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
@@ -37,8 +43,9 @@ class ReaderPool final : public FileOrigin {
 
   const std::shared_ptr<const FileRoots> roots_;
   proto::FileReaderSetup setup_;
-  // From the first query on, so that a fork without served mounts costs no events.
-  absl::once_flag removal_watch_flag_;
+  // From the first query on, so that a fork without served mounts costs nothing.
+  absl::once_flag watch_flag_;
+  ProcessLister list_processes_;
   std::optional<RemovalWatch> removal_watch_;
 
   absl::Mutex mutex_;

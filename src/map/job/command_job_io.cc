@@ -175,6 +175,7 @@ absl::Status CommandJobIo::ConsumeTask(size_t task_index, const TaskOutput& task
       !program_.second_pass_error().empty()) {
     return absl::FailedPreconditionError(program_.second_pass_error());
   }
+  FF_RETURN_IF_ERROR(read_file_versions_.AddTask(task.read_files, program_));
   const bool is_repeat = task_index < state_.ReadValue(&JobProgress::written_task_count);
   if (is_repeat && task_index == 0) {
     FF_RETURN_IF_ERROR(merged_files_.RestartMerge());

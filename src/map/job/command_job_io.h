@@ -4,6 +4,7 @@
 
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/mergers/merged_files.h"
+#include "map/checks/read_file_versions.h"
 #include "map/checks/split_check.h"
 #include "map/collection/collection_directory.h"
 #include "map/job/job_input.h"
@@ -107,6 +108,7 @@ class CommandJobIo final : public JobIo {
   proto::ProgramDescription program_;
   JobInput input_{options_, queue_};
   SplitCheckResult split_check_;
+  ReadFileVersions read_file_versions_;
   std::atomic<bool> has_several_tasks_ = false;
   SideEffects side_effects_;
 };

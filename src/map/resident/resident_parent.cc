@@ -1,6 +1,7 @@
 #include "map/resident/resident_parent.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/time/clock.h>
 
 #include <iostream>
 #include <thread>
@@ -13,6 +14,7 @@
 #include "map/stop_signals.h"
 #include "output/cleanup_process.h"
 #include "output/stale_logs.h"
+#include "process/mounts.h"
 #include "protocol/guest_protocol.h"
 #include "slurm/default_clone_hosts.h"
 #include "storage/credential_source.h"
@@ -49,7 +51,9 @@ absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_
                           SuspendedProgram& suspended, StoredParent& stored,
                           const std::stop_token& stop_token) {
   constexpr size_t kMaxCommandBytes = 2048;  // The janitor reads each record every few seconds.
-  FF_ASSIGN_OR_RETURN(const auto program, DescribeResidentProgram(suspended));
+  FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, DescribeResidentProgram(suspended));
+  program.set_capture_time_ns(absl::GetCurrentTimeNanos());
+  program.set_capture_boot_id(GetBootId());
   proto::ImageCall::Store store;
   FF_ASSIGN_OR_RETURN(*store.mutable_capture_id(), suspended.CaptureProgram());
   store.set_command(FormatCommand(options).substr(0, kMaxCommandBytes));

@@ -43,6 +43,7 @@ proto::TaskResult MakeTaskResult(TaskOutput output) {
   result.set_clone_peak_memory_bytes(output.usage.clone_peak_memory_bytes);
   result.set_has_no_match(output.has_no_match);
   result.set_has_second_pass(output.has_second_pass);
+  result.set_read_files(std::move(output.read_files));
   return result;
 }
 
@@ -57,7 +58,8 @@ absl::StatusOr<TaskOutput> ParseTaskOutput(std::string_view bytes) {
       .usage = {result.cpu_us(), result.clone_peak_memory_bytes()},
       .has_no_match = result.has_no_match(),
       .log_file_paths = {result.log_file_paths().begin(), result.log_file_paths().end()},
-      .has_second_pass = result.has_second_pass()};
+      .has_second_pass = result.has_second_pass(),
+      .read_files = result.read_files()};
   for (const auto& removal : result.removals()) {
     output.removals.push_back({removal.id(), removal.path()});
   }

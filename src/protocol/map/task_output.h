@@ -42,6 +42,7 @@ struct TaskOutput {
   std::set<std::string> log_file_paths;   // Those that a plain run would have overwritten.
   std::vector<TaskFile> temporary_files;  // Those that the task has not deleted.
   bool has_second_pass = false;           // The program has read its first input more than once.
+  std::string read_files;                 // A serialized proto::ReadFileList.
 };
 
 // The result refers to `bytes`.
