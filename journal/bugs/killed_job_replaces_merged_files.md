@@ -10,6 +10,7 @@ The README listed that they could remain. A tester (a model) of commits showed t
 that continues needs the merged files earlier. For it, the earlier file stays under a hidden hard link until the commit, and a failure restores it.
 The backup is consumed by the restore, so a `map` that resumes later cannot take another job's file with a reused inode for its own.
 
+The first version sent the record of such a file only after the previous update was stored, so a stopped `map` could leave it unknown to `kill`.
 A hard link to the *new* file would have pinned its inode more simply, but `gzip` refuses a file with two links.
 
 The old indexes of the output had the same weakness: a controller that was stopped between hiding them and the rename left the earlier output without

@@ -128,8 +128,9 @@ void JobRecorder::ReceiveReplies() {
 
 // With one update at a time in flight, a paused daemon cannot block the job.
 void JobRecorder::SendPendingUpdate() {
-  const bool is_urgent = update_.is_final() || update_.artifacts().is_committing() ||
-                         update_.artifacts().is_discarding();
+  const proto::JobArtifacts& artifacts = update_.artifacts();
+  const bool is_urgent = update_.is_final() || artifacts.is_committing() ||
+                         artifacts.is_discarding() || !artifacts.staged_files().empty();
   if (!socket_.IsValid() || sent_sequence_number_ == update_.sequence_number() ||
       (stored_sequence_number_ < sent_sequence_number_ && !is_urgent)) {
     return;
@@ -212,6 +213,7 @@ proto::StagedFiles JobRecorder::GetStagedFiles() const {
 }
 
 void JobRecorder::RecordStagedFiles(const proto::StagedFiles& files) {
+  const bool has_new_early_file = files.early_files_size() > GetStagedFiles().early_files_size();
   proto::StagedFiles stored = files;
   if (!IsDetached()) {  // The pool has no storage credentials of an attached job.
     stored.clear_uploads();
@@ -221,6 +223,7 @@ void JobRecorder::RecordStagedFiles(const proto::StagedFiles& files) {
   StoreUpdate([&](JobUpdate& update) {
     update.mutable_artifacts()->set_staged_files(stored.SerializeAsString());
   });
+  if (has_new_early_file) WaitForLastUpdate();
   if (IsDetached()) CancelStagedFileCleanup(files);  // A successor publishes or discards them.
 }
 
