@@ -141,6 +141,9 @@ absl::Status FileStager::StageFile(OutputFile& file, bool keeps_earlier_file) {
       return MakeErrnoError("cannot create %s", transit_directory);
     }
     ScheduleCleanup(transit_directory);
+    if (!SynchronizeDirectory(rename.path.parent_path())) {
+      return MakeErrnoError("cannot synchronize %s", transit_directory);
+    }
   }
   UpdateFiles([&](StagedFiles& files) {
     StagedFiles::Rename& entry = *files.add_renames();
