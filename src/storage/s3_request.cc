@@ -84,9 +84,10 @@ absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::
   if (bucket.empty() || EncodeUrlPart(bucket) != bucket || key.empty() || key.ends_with('/')) {
     return absl::InvalidArgumentError("the URL must have the form s3://BUCKET/KEY");
   }
+  const std::string path = query.contains("prefix") ? "" : key;
   HttpRequest request{.method = method,
                       .url = absl::StrCat(GetBucketUrl(bucket, credentials), "/",
-                                          EncodeUrlPart(key, /*keeps_slashes=*/true)),
+                                          EncodeUrlPart(path, /*keeps_slashes=*/true)),
                       .headers = {"x-amz-content-sha256: " + HashBody(body)},
                       .body = body,
                       .is_s3 = true,

@@ -11,7 +11,8 @@ namespace flockfork {
 
 using S3Query = std::map<std::string, std::string>;
 
-// `url` is s3://BUCKET/KEY. The result refers to `body`.
+// `url` is s3://BUCKET/KEY. The result refers to `body`. With a "prefix" in `query`, it is a
+// request to the bucket.
 absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::string& url,
                                           const proto::StorageCredentials& credentials,
                                           const S3Query& query = {}, std::string_view body = {});

@@ -48,13 +48,16 @@ absl::Status RemoveOldIndex(const StagedFiles::OldIndex& index, const StorageAcc
   return may_be_placeholder ? DeleteS3Object(index.url(), object.etag, access) : absl::OkStatus();
 }
 
-absl::Status RestoreOldIndex(const StagedFiles::OldIndex& index, const StorageAccess& access) {
-  if (!index.has_placeholder()) return AbortDestination(index.backup().destination(), access);
+absl::Status RestoreOldIndex(const StagedFiles::OldIndex& index, const UploadContents& contents,
+                             const StorageAccess& access) {
   FF_ASSIGN_OR_RETURN(const bool is_replaced,
                       FenceDestination(index.placeholder().destination(), access));
-  return is_replaced && index.backup().has_part()
-             ? CompleteUpload(index.backup(), {}, access)
-             : AbortDestination(index.backup().destination(), access);
+  if (is_replaced && index.backup().has_part()) {
+    const absl::Status status = CompleteUpload(index.backup(), contents, access);
+    // If the server has lost the copy, the placeholder stays, and no later attempt can help.
+    if (!absl::IsDataLoss(status) && !absl::IsAborted(status)) return status;
+  }
+  return AbortDestination(index.backup().destination(), access);
 }
 
 absl::Status RenameStagedFile(const StagedFiles::Rename& file) {
@@ -94,6 +97,32 @@ absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& cont
     FF_RETURN_IF_ERROR(CompleteUpload(upload, contents, access));
   }
   return absl::OkStatus();
+}
+
+absl::Status DiscardAllFiles(const StagedFiles& files, const UploadContents& contents,
+                             const StorageAccess& access) {
+  absl::Status status;
+  for (const StagedFiles::Rename& file : files.renames()) {
+    rmdir(file.transit_directory().c_str());
+    if (unlink(file.temporary_path().c_str()) == 0 || errno == ENOENT) continue;
+    status.Update(MakeErrnoError("cannot delete the temporary file of %s", file.path()));
+  }
+  for (const StagedFiles::EarlyFile& file : files.early_files()) {
+    status.Update(
+        RestoreBackup(file.path(), file.backup_path(), {file.inode(), file.birth_time_ns()}));
+  }
+  if (std::error_code error; !files.collection_path().empty()) {
+    std::filesystem::remove_all(files.collection_path(), error);
+    status.Update(absl::ErrnoToStatus(error.value(), "cannot delete " + files.collection_path()));
+  }
+  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
+    FF_RETURN_IF_ERROR(RestoreOldIndex(index, contents, access));
+  }
+  FF_RETURN_IF_ERROR(AbortDestination(files.index().destination(), access));
+  for (const StagedFiles::Upload& upload : files.uploads()) {
+    FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access));
+  }
+  return status;
 }
 
 void ResolveAbandonedPublication(const std::string& serialized_upload) {
@@ -255,29 +284,12 @@ absl::Status PublishStagedFiles(const StagedFiles& files, const StorageAccess& a
   return PublishInOrder(files, {}, access);
 }
 
+absl::Status FileStager::DiscardFiles(const StorageAccess& access) const {
+  return DiscardAllFiles(GetFiles(), GetContents(), access);
+}
+
 absl::Status DiscardStagedFiles(const StagedFiles& files, const StorageAccess& access) {
-  absl::Status status;
-  for (const StagedFiles::Rename& file : files.renames()) {
-    rmdir(file.transit_directory().c_str());
-    if (unlink(file.temporary_path().c_str()) == 0 || errno == ENOENT) continue;
-    status.Update(MakeErrnoError("cannot delete the temporary file of %s", file.path()));
-  }
-  for (const StagedFiles::EarlyFile& file : files.early_files()) {
-    status.Update(
-        RestoreBackup(file.path(), file.backup_path(), {file.inode(), file.birth_time_ns()}));
-  }
-  if (std::error_code error; !files.collection_path().empty()) {
-    std::filesystem::remove_all(files.collection_path(), error);
-    status.Update(absl::ErrnoToStatus(error.value(), "cannot delete " + files.collection_path()));
-  }
-  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
-    FF_RETURN_IF_ERROR(RestoreOldIndex(index, access));
-  }
-  FF_RETURN_IF_ERROR(AbortDestination(files.index().destination(), access));
-  for (const StagedFiles::Upload& upload : files.uploads()) {
-    FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access));
-  }
-  return status;
+  return DiscardAllFiles(files, {}, access);
 }
 
 absl::StatusOr<bool> ResolvePublication(const proto::Destination& destination,

@@ -37,8 +37,9 @@ class FileStager {
 
   // Must directly precede the output's commit. DiscardStagedFiles reverts it.
   absl::Status InvalidateOldIndexes(const StorageAccess& access) const;
-  // Like PublishStagedFiles, but writes a lost part again.
+  // Like PublishStagedFiles and DiscardStagedFiles, but these write a lost part again.
   absl::Status PublishFiles(const StorageAccess& access) const;
+  absl::Status DiscardFiles(const StorageAccess& access) const;
 
   proto::StagedFiles GetFiles() const;
 

@@ -169,6 +169,14 @@ def test_lost_part_of_any_file_is_written_again(create_publication, step):
     assert job.count_uploads() == 0
 
 
+def test_failed_commit_restores_the_old_index_after_a_lost_part(create_publication):
+    job = create_publication()
+    job.intercept_step(STEPS["write_backup"], lambda _: Response(200, headers={"etag": '"0"'}))
+    job.intercept_step(STEPS["commit_output"], lambda _: create_s3_error(400, "InvalidRequest"))
+    assert "InvalidRequest" in job.start_map().communicate(timeout=120)[1]
+    assert not is_published(job.read_objects()) and job.count_uploads() == 0
+
+
 @pytest.mark.parametrize("data_path", ["direct", "submitter"])
 def test_upload_that_the_server_has_ended_is_replaced(job, data_path):
     def end_upload(request):

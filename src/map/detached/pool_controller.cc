@@ -21,6 +21,7 @@
 #include "process/mounts.h"
 #include "storage/shared_path.h"
 #include "storage/staged_files.h"
+#include "storage/unrecorded_uploads.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -243,6 +244,7 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   const StorageAccess access{options.credentials->GetCredentials()};
   const absl::StatusOr<bool> is_published = FenceOutput(order, recorder, access);
   if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
+  if (record.epoch() > 1) AbortUnrecordedUploads(options.output_path, options.report_path, access);
   if (*is_published) return FinishPublishedJob(recorder);
   if (record.has_ending_state()) {
     const std::string& reason = record.summary().failure_reason();

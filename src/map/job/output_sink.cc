@@ -48,6 +48,8 @@ absl::Status OutputSink::RequestRetry(const absl::Status& error) const {
 
 absl::Status OutputSink::ReplaceDestination() {
   FF_RETURN_IF_ERROR(AbortDestination(GetDestination(), GetAccess()));
+  // A successor may have ended the upload. This controller then exits before it begins another.
+  if (recorder_.IsDetached() && GetDestination().has_s3_upload()) recorder_.RecordDestination({});
   FF_ASSIGN_OR_RETURN(const proto::Destination destination,
                       BeginDestination(name_, options_, GetAccess()));
   recorder_.RecordDestination(destination);
@@ -246,7 +248,7 @@ absl::Status OutputSink::DiscardOutput() {
   // The cleanup process resolves a commit that may have taken effect.
   if (may_be_published_) return absl::OkStatus();
   FF_RETURN_IF_ERROR(AbortDestination(GetDestination(), GetAccess()));
-  FF_RETURN_IF_ERROR(DiscardStagedFiles(stager_.GetFiles(), GetAccess()));
+  FF_RETURN_IF_ERROR(stager_.DiscardFiles(GetAccess()));
   CancelResolution();
   return absl::OkStatus();
 }
