@@ -9,7 +9,7 @@
 #include "output/output_path.h"
 #include "storage/s3_output.h"
 #include "storage/shared_output.h"
-#include "storage/signal_deferral.h"
+#include "storage/uploads/signal_deferral.h"
 #include "storage/url.h"
 
 namespace flockfork {

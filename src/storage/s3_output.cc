@@ -10,8 +10,8 @@
 #include <atomic>
 
 #include "base/random.h"
-#include "storage/s3_object.h"
 #include "storage/s3_request.h"
+#include "storage/uploads/s3_object.h"
 
 namespace flockfork {
 namespace {

@@ -8,7 +8,7 @@
 #include "output/file_backup.h"
 #include "output/output_path.h"
 #include "output/path_lock.h"
-#include "storage/s3_object.h"
+#include "storage/uploads/s3_object.h"
 #include "storage/url.h"
 
 namespace flockfork {

@@ -21,7 +21,7 @@
 #include "process/mounts.h"
 #include "storage/shared_path.h"
 #include "storage/staged_files.h"
-#include "storage/unrecorded_uploads.h"
+#include "storage/uploads/unrecorded_uploads.h"
 #include "system/procfs.h"
 
 namespace flockfork {

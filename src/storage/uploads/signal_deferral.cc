@@ -1,4 +1,4 @@
-#include "storage/signal_deferral.h"
+#include "storage/uploads/signal_deferral.h"
 
 #include <algorithm>
 #include <array>

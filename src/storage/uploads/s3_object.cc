@@ -1,4 +1,4 @@
-#include "storage/s3_object.h"
+#include "storage/uploads/s3_object.h"
 
 #include "storage/s3_request.h"
 

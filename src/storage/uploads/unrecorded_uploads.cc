@@ -1,4 +1,4 @@
-#include "storage/unrecorded_uploads.h"
+#include "storage/uploads/unrecorded_uploads.h"
 
 #include <tinyxml2.h>
 
