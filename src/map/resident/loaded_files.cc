@@ -56,10 +56,12 @@ absl::Status LoadedFiles::StartLog() {
 
 absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
   parent_pid_ = parent_pid;
-  std::vector<std::pair<FileLogEntry, std::string>> entries;
+  FileLogEntries entries;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd_.Get(), [&](const FileLogEntry& entry, std::string text) {
     if (text.starts_with('/')) entries.emplace_back(entry, std::move(text));
   }));
+  write_ahead_logs_ =
+      ResolveDatabaseAccesses(entries, std::bind_front(&LoadedFiles::LocateFile, this));
   const uint64_t own_mount_id = ReadMountId("/");
   const uint64_t parent_mount_id = ReadMountId(GetProcPath(parent_pid, "root"));
   // In reverse, so that `later_changes` follow each entry, and the first read of a path counts.
@@ -106,6 +108,12 @@ absl::Status LoadedFiles::CheckFilesAreUnchanged() const {
     const std::optional<FileVersion> version = ReadVersion(path, file.is_in_container);
     if (version.has_value() ? *version == file.version : file.is_temporary) continue;
     return MakeChangeError(path, /*is_missing=*/!version.has_value());
+  }
+  for (const auto& [path, log] : write_ahead_logs_) {
+    struct stat status {};
+    stat(LocateFile(path, log.is_in_container).c_str(), &status);
+    if (log.has_changed || log.HasNewCommit(status.st_size, ToNanoseconds(status.st_mtim)))
+      return MakeChangeError(path);
   }
   for (const auto& [link, target] : link_targets_) {
     if (LocateFile(link.first, link.second) != target) return MakeChangeError(link.first);

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "base/unique_fd.h"
+#include "map/resident/database_accesses.h"
 #include "protocol/map/file_log_format.h"
 
 namespace flockfork {
@@ -44,6 +45,7 @@ class LoadedFiles {
   pid_t parent_pid_ = 0;
   UniqueFd log_fd_;
   std::map<std::string, LoadedFile> files_;
+  std::map<std::string, WriteAheadLog> write_ahead_logs_;
   // The results of LocateFile for the paths whose symbolic links the program has resolved itself.
   std::map<std::pair<std::string, bool>, std::string> link_targets_;
   // A bind mount keeps its directory when that is renamed or deleted, but shows it in its root.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <thread>
@@ -16,6 +17,9 @@ namespace flockfork {
 namespace {
 
 constexpr int kTaskLogFd = kFileLogFd + 1;
+constexpr int kDatabaseFlags = O_RDWR | O_NOFOLLOW;
+
+std::atomic<bool> has_opened_database = false;
 
 // 0 outside a task.
 std::atomic<pid_t>& GetTaskPid() {
@@ -57,6 +61,18 @@ absl::Status AppendEntry(FileLogEntry entry, const std::string& path) {
 // File times come from the coarse clock, so a second write within one tick keeps the version.
 void WaitForNextClockTick(int64_t change_time_ns) {
   while (ReadFileClockNanoseconds() == change_time_ns) std::this_thread::sleep_for(1ms);
+}
+
+// Python only compares the status of a module's source with the header of its bytecode.
+absl::Status LogPythonSource(int directory_fd, const char* path) {
+  if (!std::string_view(path).ends_with(".pyc") || !HasResidentLog()) return absl::OkStatus();
+  const PrivateHeapScope private_heap;
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
+  if (directory.filename() != "__pycache__") return absl::OkStatus();
+  const std::string name = std::filesystem::path(path).filename();
+  const std::string source_path =
+      directory.parent_path() / (name.substr(0, name.find('.')) + ".py");
+  return LogFileAccess(FileAccess::kRead, directory_fd, source_path.c_str());
 }
 
 }  // namespace
@@ -110,9 +126,34 @@ absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   }
   if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_EXCL)) == 0) {
     FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kRead, directory_fd, path));
+    FF_RETURN_IF_ERROR(LogPythonSource(directory_fd, path));
   }
   if ((flags & O_ACCMODE) == O_RDONLY) return absl::OkStatus();
   return LogFileAccess(FileAccess::kChange, directory_fd, path);
+}
+
+absl::Status LogInterposedOpen(int directory_fd, const char* path, int flags) {
+  if ((flags & (kDatabaseFlags | O_ACCMODE | O_TRUNC | O_EXCL)) != kDatabaseFlags ||
+      !HasResidentLog()) {
+    return LogFileOpen(directory_fd, path, flags);
+  }
+  has_opened_database = true;
+  FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kRead, directory_fd, path));
+  return LogFileAccess(FileAccess::kDatabaseOpen, directory_fd, path);
+}
+
+bool HasOpenedDatabase() { return has_opened_database && GetTaskPid() == 0; }
+
+absl::Status LogDatabaseWrite(int fd) {
+  // One entry for each path is enough, and a database can get millions of writes.
+  static std::array<std::atomic<size_t>, 4096> logged_hashes;
+  const int flags = fcntl(fd, F_GETFL);
+  if (flags < 0 || (flags & kDatabaseFlags) != kDatabaseFlags) return absl::OkStatus();
+  const PrivateHeapScope private_heap;
+  const std::string path = GetDescriptorTarget(fd);
+  const size_t hash = std::hash<std::string>()(path);
+  if (logged_hashes[hash % logged_hashes.size()].exchange(hash) == hash) return absl::OkStatus();
+  return LogFileAccess(FileAccess::kDatabaseWrite, AT_FDCWD, path.c_str());
 }
 
 }  // namespace flockfork

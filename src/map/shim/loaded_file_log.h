@@ -20,4 +20,11 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
 // LogFileAccess for openat(2).
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags);
 
+// Like LogFileOpen, for a process that also calls LogDatabaseWrite.
+absl::Status LogInterposedOpen(int directory_fd, const char* path, int flags);
+
+// Returns whether LogDatabaseWrite must precede each pwrite(2). Async-signal-safe.
+bool HasOpenedDatabase();
+absl::Status LogDatabaseWrite(int fd);
+
 }  // namespace flockfork

@@ -126,7 +126,7 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd->IsValid()) {
     if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
-    if (!is_forking_) ExitIfFailed(LogFileOpen(directory_fd, path, flags));
+    if (!is_forking_) ExitIfFailed(LogInterposedOpen(directory_fd, path, flags));
     return std::nullopt;
   }
   if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
@@ -165,6 +165,10 @@ void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path
     CheckPath(directory_fd, path, access == FileAccess::kChange);
   }
   if (!is_forking_) ExitIfFailed(LogFileAccess(access, directory_fd, path));
+}
+
+void Shim::InterceptWrite(int fd) {
+  if (!is_forking_) ExitIfFailed(LogDatabaseWrite(fd));
 }
 
 void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {

@@ -42,6 +42,9 @@ class Shim {
   std::optional<TracerCall> InterceptExecute(const char* file, bool searches_path,
                                              char* const* arguments, char* const* environment);
 
+  // Called before each pwrite(2) to `fd`, if HasOpenedDatabase.
+  void InterceptWrite(int fd);
+
   // Called before an access other than an open.
   void InterceptAccess(FileAccess access, int directory_fd, const char* path);
   void InterceptMakeDirectory(int directory_fd, const char* path);

@@ -33,6 +33,8 @@ enum class FileAccess : uint32_t {
   kChange,          // The process writes, renames or deletes the file or directory, or may do so.
   kLinkResolution,  // The path has a symbolic link. A zero byte and its canonical form follow it.
   kDetachment,      // The file is open for writing at the fork point, so tasks get copies.
+  kDatabaseOpen,    // Only before the fork point: an open for writing with the flags of SQLite.
+  kDatabaseWrite,   // The process writes to such a file.
 };
 
 struct FileLogEntry {
