@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/unique_fd.h"
+#include "output/output_file.h"
 
 namespace flockfork {
 namespace {
@@ -124,8 +125,11 @@ absl::Status PrintWrittenFiles(const AdminClient& client, const std::string& for
   if (attempt == 0 || attempt > last_attempt) {
     return absl::NotFoundError(absl::StrFormat("clone %d has no attempt %d", clone_id, *attempt));
   }
-  return client.ReadLog(fork_id, clone_id, attempt.value_or(last_attempt),
-                        std::bind_front(WriteFully, STDOUT_FILENO), /*selects_files=*/true);
+  FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::CreateUnchecked("-"));
+  FF_RETURN_IF_ERROR(client.ReadLog(fork_id, clone_id, attempt.value_or(last_attempt),
+                                    std::bind_front(WriteFully, STDOUT_FILENO),
+                                    /*selects_files=*/true));
+  return output.Commit();
 }
 
 }  // namespace flockfork

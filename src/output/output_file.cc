@@ -158,12 +158,16 @@ absl::Status OutputFile::TruncateFile() {
 }
 
 absl::Status OutputFile::PrepareCommit() {
-  if (IsStream() || fsync(fd_.Get()) == 0) return absl::OkStatus();
+  // A stream can be a regular file, whose network file system reports a failed write only now.
+  if (struct stat status{}; fstat(fd_.Get(), &status) == 0 && !S_ISREG(status.st_mode)) {
+    return absl::OkStatus();
+  }
+  if (fsync(fd_.Get()) == 0 || (IsStream() && errno == EINVAL)) return absl::OkStatus();
   return MakeErrnoError("cannot synchronize output %s", path_.native());
 }
 
 absl::Status OutputFile::Commit() {
-  if (IsStream()) return absl::OkStatus();
+  if (IsStream()) return PrepareCommit();
   FF_ASSIGN_OR_RETURN(const PendingRename rename, StageCommit());
   return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
 }

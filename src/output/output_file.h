@@ -58,7 +58,7 @@ class OutputFile {
   // Discards what has been written. Requires CanTruncate.
   absl::Status TruncateFile();
 
-  // Makes the temporary file durable, which takes time and can lack disk space. A job
+  // Makes a regular file durable, also as a stream, which takes time and can lack disk space. A job
   // calls it for all its files before it commits the first.
   absl::Status PrepareCommit();
 

@@ -292,3 +292,26 @@ def test_tags_that_only_share_a_name_with_an_aligners_are_kept(
     write_tagged_bam(job, "reads1", [("a", 4, "ACGT", kept_tags), ("b", 4, "ACGT", stale_tags)])
     job.run_map(shared_pool)
     assert [fields[11:] for fields in read_sam(job)[1]] == [["rl:i:0", *kept_tags], ["rl:i:0"]]
+
+
+@pytest.mark.parametrize(
+    "name, options",
+    [
+        ("bowtie2", "--no-unal --un-conc unaligned.fq"),
+        ("hisat2", "--al-conc aligned.fq"),
+        ("kraken2", "--output reads.kraken --classified-out classified#.fq"),
+        ("STAR", "--outReadsUnmapped Fastx"),
+    ],
+)
+def test_merged_file_of_reads_needs_an_input_without_tags(
+    shared_pool, tmp_path, index_directory, name, options
+):
+    command = get_aligner_command(name, index_directory, is_paired=True) + options.split()
+    job = create_tagged_job(tmp_path, command, input_count=2)
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "tags of" in result.stderr, result.stderr
+    job.assert_no_output_remains()
+    if name != "STAR":  # Its files are refused for every BAM input.
+        run_script(job, "samtools view -b -x ML,RG,RX,XC,ts -o untagged.bam reads.bam")
+        job.input_names = ["untagged.bam"] * 2
+        job.run_map(shared_pool)

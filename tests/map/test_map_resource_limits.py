@@ -3,12 +3,31 @@
 import random
 import re
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
+from local_pool import wait_until
 from map_jobs import MapJob, generate_reads, get_aligner_command
 
 MATES = generate_reads()
 READS = MATES[:1]
+
+# Like a network file system with write-behind, it accepts writes and reports their failure later.
+FULL_FILE_SYSTEM = """
+import errno, stat, sys
+import fusepy
+class FileSystem(fusepy.Operations):
+    def getattr(self, path, handle=None):
+        return {"st_mode": (stat.S_IFDIR if path == "/" else stat.S_IFREG) | 0o755}
+    def truncate(self, path, length, handle=None):
+        return 0
+    def write(self, path, data, offset, handle):
+        return len(data)
+    def fsync(self, path, is_data_only, handle):
+        raise fusepy.FuseOSError(errno.ENOSPC)
+fusepy.FUSE(FileSystem(), sys.argv[1], foreground=True)
+"""
 
 
 def run_map_in_shell(pool, job, script, output_name="output"):
@@ -61,3 +80,20 @@ def test_lane_needs_few_lookups(shared_pool, tmp_path, directory_name, max_call_
     paths = re.findall(r'access\("(.*)"', (tmp_path / "calls").read_text())
     assert lane_count <= len({path for path in paths if "," in path}) + 1
     assert len(set(paths)) <= max_call_count * lane_count
+
+
+@pytest.mark.parametrize("output_name", ["-", "/dev/stdout"])
+def test_delayed_write_error_of_a_redirected_output_fails_the_job(
+    shared_pool, tmp_path, output_name
+):
+    job = MapJob(tmp_path, ["cat", "{}"], READS)
+    (tmp_path / "mount").mkdir()
+    command = ["unshare", "--mount", sys.executable, "-c", FULL_FILE_SYSTEM, tmp_path / "mount"]
+    with subprocess.Popen(command) as server:
+        try:
+            path = Path(f"/proc/{server.pid}/root{tmp_path}/mount/output")
+            wait_until(path.exists)
+            result = run_map_in_shell(shared_pool, job, f'"$@" >{path}', output_name)
+        finally:
+            server.kill()
+    assert result.returncode == 1 and "No space left on device" in result.stderr, result.stderr

@@ -92,6 +92,11 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
                                                            RunWriter* run_writer, BGZF* output) {
   FF_ASSIGN_OR_RETURN(const std::string tagged_reads,
                       ReadTextFile(absl::StrCat("/proc/self/fd/", kTaggedReadsFd), SSIZE_MAX));
+  if (!request.read_extraction().files().empty()) {
+    FF_RETURN_IF_ERROR(TagRestorer(tagged_reads)
+                           .CheckHasNoTags("the files of --un* and --al* are not SAM; select their "
+                                           "reads from --output with `samtools view -f`"));
+  }
   std::optional<std::string> task_text;  // Absent if the text can be encoded as it arrives.
   if (!IsSamRequest(request) || request.has_read_extraction()) {
     FF_ASSIGN_OR_RETURN(task_text, ReadTaskText(request));
@@ -99,7 +104,9 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
         !(request.keeps_input_tags() && StartsWithSam(parent_text, *task_text))) {
       // An empty output can be SAM without a header and without aligned reads.
       if (!task_text->empty() || request.collects_files()) {
-        FF_RETURN_IF_ERROR(TagRestorer(tagged_reads).CheckHasNoTags());
+        FF_RETURN_IF_ERROR(TagRestorer(tagged_reads)
+                               .CheckHasNoTags("the program's standard output is not SAM; use "
+                                               "--outStd SAM for STAR or -a for minimap2"));
       }
       return EncodeText(request, parent_text, *task_text, output);
     }

@@ -118,7 +118,7 @@ absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
   return selected_tags;
 }
 
-absl::Status TagRestorer::CheckHasNoTags() const {
+absl::Status TagRestorer::CheckHasNoTags(absl::string_view cause) const {
   std::set<std::string> tag_names;
   for (const auto& [read_name, reads] : reads_by_name_) {
     for (const Read& read : reads) {
@@ -130,10 +130,9 @@ absl::Status TagRestorer::CheckHasNoTags() const {
   }
   if (tag_names.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
-      "cannot keep the tags of the BAM input: the program's standard output is not SAM; use "
-      "--outStd SAM for STAR or -a for minimap2, or convert the input with `samtools fastq -T %s` "
+      "cannot keep the tags of the BAM input: %s, or convert the input with `samtools fastq -T %s` "
       "to pass the tags to the program, or without -T to drop them",
-      absl::StrJoin(tag_names, ",")));
+      cause, absl::StrJoin(tag_names, ",")));
 }
 
 // Mates share a name, a program that treats them as single reads sets no flag for them, and lanes

@@ -26,7 +26,8 @@ class TagRestorer {
   absl::StatusOr<std::string> SelectTags(const SamFields& record, const ReadGroupRule& read_groups);
 
   // For a task whose output is not SAM. Fails if a read has a tag that SAM output would keep.
-  absl::Status CheckHasNoTags() const;
+  // The error has `cause`, which ends with a remedy.
+  absl::Status CheckHasNoTags(absl::string_view cause) const;
 
  private:
   struct Read {

@@ -17,6 +17,21 @@ namespace flockfork {
 namespace fs = std::filesystem;
 using PlannedFile = proto::MergePlan::File;
 
+namespace {
+
+bool HasFormat(const proto::MergePlan& plan, PlannedFile::Format format) {
+  return std::ranges::count(plan.files(), format, &PlannedFile::format) > 0;
+}
+
+// Such a plan lists each file that STAR might write, whatever its options are.
+bool IsStarPlan(const proto::MergePlan& plan) { return HasFormat(plan, PlannedFile::STAR_LOG); }
+
+}  // namespace
+
+bool HasResultFiles(const proto::MergePlan& plan) {
+  return HasFormat(plan, PlannedFile::CONCATENATED) && !IsStarPlan(plan);
+}
+
 fs::path SelectMergedPath(const proto::ProgramDescription& program, const fs::path& path,
                           const MergeOptions& options) {
   if (options.destinations.contains(path)) return options.destinations.at(path);
@@ -216,6 +231,12 @@ absl::Status MergedFiles::ClaimDestination(File& file) {
         "only --output keeps the tags of a BAM input, but STAR writes alignments to ",
         path.native(),
         "; use --outStd SAM, or drop the tags by converting the input with `samtools fastq`"));
+  }
+  if (options_.has_bam_input && file.format == PlannedFile::CONCATENATED && IsStarPlan(plan_)) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "only --output keeps the tags of a BAM input, but STAR writes reads to ", path.native(),
+        "; use --outSAMunmapped Within, or drop the tags by converting the input with `samtools "
+        "fastq`"));
   }
   std::error_code error;
   create_directories(path.parent_path(), error);

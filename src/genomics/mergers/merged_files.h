@@ -35,6 +35,9 @@ std::filesystem::path SelectMergedPath(const proto::ProgramDescription& program,
 std::unique_ptr<FileMerger> CreateMerger(proto::MergePlan::File::Format format,
                                          const proto::MergePlan& plan);
 
+// Returns whether the program is known to write each read's result, or the read, to a file.
+bool HasResultFiles(const proto::MergePlan& plan);
+
 proto::ReadExtraction GetReadExtraction(const proto::MergePlan& plan);
 
 // Executes the merge plan of a program. Only DiscardFiles and, after StartMerge, HasMerger can be

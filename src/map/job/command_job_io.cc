@@ -76,7 +76,8 @@ absl::Status CommandJobIo::StartMerge() {
   const BamInputs& bam_inputs = input_.GetBamInputs();
   options.has_bam_input = bam_inputs.has_bam_lane;
   if (options.has_bam_input) {
-    encoding_.EnableBamInput(bam_inputs.read_group_lines, options.collects_files);
+    encoding_.EnableBamInput(bam_inputs.read_group_lines,
+                             options.collects_files || HasResultFiles(program_.merge_plan()));
   }
   options.has_read_groups = !options_.read_group_values.empty();
   options.locks_paths = !options_.recorder->IsDetached();
@@ -233,11 +234,13 @@ absl::Status CommandJobIo::CompleteOutput() {
   FF_RETURN_IF_ERROR(encoding_.WriteTrailer(std::bind_front(&OutputSink::WriteBytes, output_.get()),
                                             wrapper_output));
   RecordTime(&JobTimeline::merge_end);
-  FF_RETURN_IF_ERROR(output_->PrepareCommit());
+  OutputFile* const output_stream = output_->GetStream();
+  FF_RETURN_IF_ERROR(output_stream != nullptr ? output_stream->PrepareCommit()
+                                              : output_->PrepareCommit());
   RecordTime(&JobTimeline::end);
   if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
     FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(options_.report_path));
-    FF_RETURN_IF_ERROR(stream.Write(state_.ReadValue(FormatJobReport)));
+    FF_RETURN_IF_ERROR(stream.CommitContent(state_.ReadValue(FormatJobReport)));
   }
   return absl::OkStatus();
 }
