@@ -25,7 +25,7 @@ test_packages=(
   glusterfs-client glusterfs-server python3-boto3 python3-fusepy btrfs-progs
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
   acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
-  cutadapt libbsd-dev libgcrypt20-dev libsodium-dev seqkit
+  cutadapt libbsd-dev libgcrypt20-dev libsodium-dev python3-xopen seqkit
   curl git isal jq lz4 man-db zstd
 )
 

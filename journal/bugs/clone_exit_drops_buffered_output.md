@@ -11,3 +11,6 @@ Found by a tester (a model), area `clients`: `clone_exit_drops_buffered_output`.
 **Test.** `test_clone_completes_the_files_that_it_leaves_open` and `test_clone_fails_if_an_open_file_cannot_be_completed`.
 
 Buffers of other native code stay unwritten, as after `multiprocessing.Process`.
+
+A tester (a model), area `python`, found that the first version missed xopen, `pysam.BGZFile` and zstandard, and that the clones of `map` completed their files after the call had returned, over later contents.
+Any object with `write` and `close` that holds such a descriptor is now closed, and `map` completes nothing, like `multiprocessing.Pool` (`test_clone_writes_no_buffer_after_the_call`).

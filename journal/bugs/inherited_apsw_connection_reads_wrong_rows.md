@@ -11,3 +11,6 @@ Found by a tester (a model), area `clients`: `inherited_apsw_connection_reads_wr
 **Test.** `test_own_connection_reads_current_rows_with_apsw` and `test_inherited_apsw_connection_raises`.
 
 Not covered: a build of APSW that hides SQLite's symbols, where only the parent's connection raises, and connections of other native libraries.
+
+A tester (a model), area `python`, found that an item's `close` reset the parent's write cursor and deleted its journal, and that a blob crashed the clone. Cursors and blobs are now detached too
+(`test_items_leave_the_statements_of_apsw_intact`).

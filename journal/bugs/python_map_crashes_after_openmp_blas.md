@@ -17,3 +17,7 @@ OpenBLAS and the runtime's own free list keep their indexes.
 | The parent empties the free list by creating 1,024 locks, and each clone creates locks up to the highest index | Works | Works |
 
 **Test.** `test_openblas_and_scikit_learn_equal_a_plain_run`.
+
+**A regression of the first version,** found by a tester (a model), area `python`: the parent released its locks after the capture, so concurrent calls left over 1,024 on the free list, and every later
+clone crashed. A nested call found no runtime, because a clone's mappings have other names. The parent now keeps the locks and the list of runtimes (`test_concurrent_and_nested_calls`).
+A thread that destroys a lock between that step and the fork can still crash the clones.

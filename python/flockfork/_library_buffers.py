@@ -56,7 +56,7 @@ def _get_attributes(instance: object) -> dict[str, Any]:
     return {}
 
 
-def _list_wrapped_descriptors(file: Any, depth: int = 0) -> Iterator[int]:
+def list_wrapped_descriptors(file: Any, depth: int = 0) -> Iterator[int]:
     """An unknown fileno() can have effects: that of a SpooledTemporaryFile creates a file."""
     for name, value in _get_attributes(file).items():
         if issubclass(type(value), _DESCRIPTOR_OWNER_TYPES):
@@ -65,7 +65,7 @@ def _list_wrapped_descriptors(file: Any, depth: int = 0) -> Iterator[int]:
         elif type(value) is int and name.lstrip("_") == "fd":
             yield value
         elif hasattr(type(value), "write") and depth < _MAX_WRAPPER_DEPTH:
-            yield from _list_wrapped_descriptors(value, depth + 1)
+            yield from list_wrapped_descriptors(value, depth + 1)
 
 
 def is_output_file(file: Any) -> bool:
@@ -76,7 +76,7 @@ def is_output_file(file: Any) -> bool:
             return mode[0] in "wxa" and "+" not in mode
         access_modes = {
             fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE
-            for fd in _list_wrapped_descriptors(file)
+            for fd in list_wrapped_descriptors(file)
             if fd > 2 and not fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND
         }
         if os.O_RDWR in access_modes:

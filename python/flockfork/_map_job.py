@@ -18,10 +18,10 @@ from ._item_failure import ItemFailure
 from ._library import TaskQueueAddress, library
 from ._map_fork import ForkRequest, WaitReporter
 from ._map_worker import Worker
-from ._openmp_locks import OpenMpLocks
+from ._openmp_locks import empty_free_lists
 from ._retained_process import RetainedProcess
 from ._tasks import TaskQueue
-from .cluster import Cluster, flush_standard_streams
+from .cluster import Cluster, exit_clone, flush_standard_streams
 from .errors import FlockforkError, create_error
 
 # Yields an empty list once it has forked, and then the values of each task.
@@ -52,9 +52,8 @@ class MapJob:
         self._request = request
         self._remaining_indices = range(len(items))
         flush_standard_streams()
-        self._worker = Worker(
-            function, items, initialize, InheritedFiles(), CloneOutput(), OpenMpLocks()
-        )
+        empty_free_lists()
+        self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
         self._start_time_ns = time.time_ns()
         self._cluster: Cluster | None = None
         self._retained_process: RetainedProcess | None = None
@@ -66,7 +65,7 @@ class MapJob:
             queue = resources.enter_context(TaskQueue(ordered_window_bytes))
             resources.callback(self._close_cluster)
             self._fork_clones(queue.address)
-            self._worker.release_parent_state()
+            self._worker.files.release_files()
             yield from self._exchange_tasks(queue, WaitReporter(self._describe_wait))
 
     def run_with_recovery(self) -> _Batches:
@@ -102,7 +101,7 @@ class MapJob:
         try:
             self._fork_clones(address, partial(process.start_process, self._close_cluster))
         finally:
-            self._worker.release_parent_state()
+            self._worker.files.release_files()
         with contextlib.suppress(FlockforkError):  # Only a later fork needs that process.
             process.call_method("_copy_writable_files")
 
@@ -167,8 +166,11 @@ class MapJob:
             self._get_clone_count(), address, prepare_child, self._prepare_clone
         )
         if self._cluster.is_clone:
-            with self._cluster:
+            try:
                 self._worker.execute_tasks(self._cluster)
+            except BaseException as error:
+                exit_clone(error, completes_files=False)
+            exit_clone(None, completes_files=False)  # map() may have returned.
 
     def _prepare_clone(self) -> None:
         self._worker.prepare_clone()

@@ -14,7 +14,7 @@ from ._deadlock_detector import start_deadlock_detector
 from ._inherited_files import InheritedFiles
 from ._item_failure import ItemFailure, describe_failure
 from ._library import library
-from ._openmp_locks import OpenMpLocks
+from ._openmp_locks import recreate_locks
 from ._tasks import MAX_OUTPUT_BYTES, claim_tasks, complete_task
 from .cluster import Cluster, flush_standard_streams
 
@@ -30,22 +30,16 @@ class Worker:
     initialize: Callable[[], object] | None  # None once it has run.
     files: InheritedFiles
     output: CloneOutput
-    openmp_locks: OpenMpLocks
     initializer_failure: ItemFailure | None = None
     has_reported_file: bool = False
     semaphores: list[range] = field(default_factory=list_semaphores)
     parent_thread_count: int = field(default_factory=lambda: len(os.listdir("/proc/self/task")))
 
-    def release_parent_state(self) -> None:
-        """In the parent, after its only capture."""
-        self.files.release_files()
-        self.openmp_locks.release_locks()
-
     def prepare_clone(self) -> None:
         gc.freeze()  # A full collection would fetch every inherited container.
         self.files.replace_buffers()
         self.output.redirect_output()
-        self.openmp_locks.recreate_locks()
+        recreate_locks()
         forget_absent_workers(self.semaphores)
         if self.parent_thread_count > 1:
             start_deadlock_detector()

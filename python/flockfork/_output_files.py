@@ -9,11 +9,11 @@ import stat
 from typing import Any
 
 from ._instance_search import find_instances, get_loaded_types, list_subclasses, select_instances
-from ._library_buffers import is_file_type, is_output_file
+from ._library_buffers import is_output_file, list_wrapped_descriptors
 from ._shared_state import is_standard_output, list_descriptors
 
-# Their close() writes data, although they lack the methods of a file.
-_CONTAINER_TYPE_NAMES = {"zipfile": "ZipFile", "h5py": "File"}
+# Their close() writes data, although they show no descriptor and no mode.
+_CONTAINER_TYPE_NAMES = {"zipfile": "ZipFile", "h5py": "File", "pysam": "BGZFile"}
 _BUFFER_TYPES = (io.BufferedWriter, io.BufferedRandom)
 _flush_c_streams = ctypes.CDLL(None, use_errno=True).fflush
 
@@ -32,7 +32,12 @@ def _writes_to(file: Any, fds: set[int]) -> bool:
         with contextlib.suppress(Exception):  # It is closed, or has no descriptor.
             return file.fileno() in fds and bool(file.writable())
         return False
-    return is_output_file(file)
+    return is_output_file(file) or not fds.isdisjoint(list_wrapped_descriptors(file))
+
+
+def _is_writer_type(candidate: type) -> bool:
+    names = {name for base in candidate.__mro__ for name in vars(base)}
+    return "write" in names and "close" in names
 
 
 def close_output_files() -> None:
@@ -44,7 +49,7 @@ def close_output_files() -> None:
     instances = find_instances([
         entry
         for entry in list_subclasses(object)
-        if is_file_type(entry) or issubclass(entry, container_types)
+        if _is_writer_type(entry) or issubclass(entry, container_types)
     ])
     files = [file for file in instances if _writes_to(file, fds)]
     buffers = [*select_instances(files, io.TextIOWrapper), *select_instances(files, *_BUFFER_TYPES)]
@@ -55,8 +60,7 @@ def close_output_files() -> None:
     encoders = [file for file in files if not issubclass(type(file), io_types)]
     for file in (*encoders, *select_instances(instances, *container_types)):
         file.close()
-    for file in select_instances(buffers, *_BUFFER_TYPES):
-        if not file.closed:
-            file.flush()
+    for file in buffers:  # A text file also closes an encoder that the search has not found.
+        file.close()
     if _flush_c_streams(None) != 0 and ctypes.get_errno() != errno.EBADF:
         raise OSError(ctypes.get_errno(), "fflush of the clone's C streams failed")

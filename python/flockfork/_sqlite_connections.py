@@ -29,6 +29,7 @@ _MethodTable = ctypes.c_void_p * 19
 _FAILING_METHOD_ADDRESS = ctypes.cast(ctypes.pythonapi.Py_IsInitialized, ctypes.c_void_p).value
 _FAILING_METHODS = _MethodTable(3, *[_FAILING_METHOD_ADDRESS] * 18)
 _CLOSED_DATABASE_TEXTS = ("Cannot operate on a closed database.", "The connection has been closed")
+_STATEMENT_TYPE_NAMES = ("sqlite3.Blob", "sqlite3.Statement", "apsw.Blob", "apsw.Cursor")
 _REMEDY_TEXT = (
     "An item cannot use the parent's connection to an SQLite file; connect in the initializer of"
     " flockfork.map or imap."
@@ -93,8 +94,18 @@ def _close_file(address: int) -> None:
 
 
 def _is_statement_reference(entry: Any) -> bool:
-    names = ("<class 'sqlite3.Blob'>", "<class 'sqlite3.Statement'>")
-    return type(entry) is weakref.ref and type.__repr__(type(entry())) in names
+    return type(entry) is weakref.ref and _get_type_name(entry()) in _STATEMENT_TYPE_NAMES
+
+
+def _get_type_name(instance: object) -> str:
+    return type.__repr__(type(instance)).removeprefix("<class '").removesuffix("'>")
+
+
+def _detach_apsw_blob(blob: object, connection: object) -> None:
+    """Marks it as closed. It checks only its own handle, which follows its connection."""
+    fields = (ctypes.c_void_p * 2).from_address(id(blob) + object.__basicsize__)
+    if fields[0] == id(connection):
+        fields[1] = None
 
 
 class SqliteConnections:
@@ -135,6 +146,9 @@ class SqliteConnections:
             self._retained_objects.append(referent)
             if type(referent) is list and any(map(_is_statement_reference, referent)):
                 self._retained_objects += [reference() for reference in referent]
+                for reference in referent:
+                    if _get_type_name(reference()) == "apsw.Blob":
+                        _detach_apsw_blob(reference(), connection)
                 referent.clear()
 
     def _close_files_before_connect(self, event: str, arguments: tuple[Any, ...]) -> None:

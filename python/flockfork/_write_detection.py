@@ -76,19 +76,25 @@ class ChangeTimeMonitor:
         are no writes explain that."""
         key = status.st_dev, status.st_ino
         if key not in self._files:
-            watch = _libc.inotify_add_watch(self._fd, path, _IN_MODIFY | _IN_ATTRIB | _IN_MOVE_SELF)
+            mask = _IN_MODIFY | _IN_ATTRIB | _IN_CLOSE_WRITE | _IN_MOVE_SELF
+            watch = _libc.inotify_add_watch(self._fd, path, mask)
             self._files[key] = watch, status.st_ctime_ns
         watch, change_time_ns = self._files[key]
         if status.st_ctime_ns == change_time_ns:
             return False
-        return self.may_be_written(status) or self._masks_by_watch[watch] == 0
+        if self.may_be_written(status, write_mask=_IN_MODIFY):
+            return True
+        return not self._masks_by_watch[watch] & (_IN_ATTRIB | _IN_MOVE_SELF)
 
-    def may_be_written(self, status: os.stat_result) -> bool:
-        """Whether a local process may have written the file since the first is_rewritten."""
+    def may_be_written(
+        self, status: os.stat_result, write_mask: int = _IN_MODIFY | _IN_CLOSE_WRITE
+    ) -> bool:
+        """Whether a local process may have written the file since the first is_rewritten. A write
+        through a mapping shows only when its writer closes the file."""
         with contextlib.suppress(OSError):  # No event remains.
             while events := os.read(self._fd, 4096):
                 for watch, mask in struct.iter_unpack(_EVENT_FORMAT, events):
                     self._masks_by_watch[watch] |= mask
         watch, _ = self._files.get((status.st_dev, status.st_ino), (-1, 0))
         masks = self._masks_by_watch
-        return watch < 0 or bool(masks[_OVERFLOW_WATCH] or masks[watch] & _IN_MODIFY)
+        return watch < 0 or bool(masks[_OVERFLOW_WATCH] or masks[watch] & write_mask)

@@ -82,7 +82,7 @@ class Cluster:
         error_traceback: TracebackType | None,
     ) -> None:
         if self.is_clone:
-            _exit_clone(error)
+            exit_clone(error, completes_files=True)
         try:
             if error is None and self.handle and not self._has_joined:
                 self._check_clones()
@@ -175,8 +175,10 @@ class Cluster:
 
     def commit_result_file(self, file: IO[bytes]) -> None:
         """Like commit_result, with what file.read() would return. Text keeps its encoding."""
+        source: Any = file
+        is_text = isinstance(source.read(0), str)
         raw = getattr(file, "raw", file)
-        if type(raw) is io.FileIO and (raw is file or file.seekable()):
+        if not is_text and type(raw) is io.FileIO and (raw is file or file.seekable()):
             file.flush()
             if file.seekable():
                 # A buffered reader's descriptor is ahead of its position.
@@ -186,12 +188,11 @@ class Cluster:
         # The bytes of any other object, such as a decompressor or a text file, which reads ahead
         # and translates newlines, are not those of its descriptor.
         with tempfile.TemporaryFile() as copy:
-            source: Any = file
-            if isinstance(source.read(0), str):
+            if is_text:
                 texts = iter(partial(source.read, _SMALL_BUFFER_BYTES), "")
-                copy.writelines(
-                    codecs.iterencode(texts, source.encoding or "utf-8", source.errors or "strict")
-                )
+                encoding = getattr(source, "encoding", None) or "utf-8"
+                errors = getattr(source, "errors", None) or "strict"
+                copy.writelines(codecs.iterencode(texts, encoding, errors))
             else:  # Raises for the None of a non-blocking file.
                 copy.writelines(iter(partial(source.read, _SMALL_BUFFER_BYTES), b""))
             copy.seek(0)
@@ -348,7 +349,7 @@ def _run_clone_hooks(clone_id: int, prepare_clone: Hook, parent_pid: int) -> Non
         for hook in _clone_hooks:
             hook(clone_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.
-        _exit_clone(error)
+        exit_clone(error, completes_files=False)
 
 
 def flush_standard_streams() -> None:
@@ -357,7 +358,7 @@ def flush_standard_streams() -> None:
             stream.flush()
 
 
-def _exit_clone(error: BaseException | None) -> NoReturn:
+def exit_clone(error: BaseException | None, completes_files: bool) -> NoReturn:
     """Skips the interpreter's shutdown, which would fetch every object in order to free it."""
     exit_status = 1
     try:
@@ -366,7 +367,8 @@ def _exit_clone(error: BaseException | None) -> NoReturn:
             traceback.print_exception(error)
         flush_standard_streams()
         if code is None or isinstance(code, int):
-            close_output_files()
+            if completes_files:
+                close_output_files()
             exit_status = code or 0
     except Exception:
         traceback.print_exc()

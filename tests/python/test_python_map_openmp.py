@@ -24,3 +24,21 @@ for map_items in (flockfork.map, flockfork.imap):
 
 def test_openblas_and_scikit_learn_equal_a_plain_run(shared_pool):
     shared_pool.run_command("run", "--", PYTHON_PATH, "-c", SCRIPT)
+
+
+def test_concurrent_and_nested_calls(shared_pool):
+    shared_pool.run_command("run", "--", PYTHON_PATH, "-c", """
+import os
+os.environ["OMP_NUM_THREADS"] = "2"
+import flockfork, numpy
+from concurrent.futures import ThreadPoolExecutor
+
+def map_item(function):
+    return flockfork.map(function, [0], 1, max_attempts=1)[0]
+
+with ThreadPoolExecutor(3) as executor:
+    assert list(executor.map(map_item, [abs] * 6)) == [0] * 6
+matrix = numpy.ones((600, 600))
+multiply_matrix = lambda _: (matrix @ matrix)[0, 0]
+assert multiply_matrix(0) == map_item(lambda _: map_item(multiply_matrix)) == 600
+""")

@@ -115,6 +115,18 @@ def test_concealed_rewrite_fails_the_job(run_script, is_open, concealment):
     """)
 
 
+def test_mapped_write_to_a_removed_file_fails_the_job(run_script):
+    run_script(MAPPED_FILE_SETUP + """
+        file.close()
+        def rewrite_file():
+            with open("input", "r+b") as writable_file:
+                mmap.mmap(writable_file.fileno(), 0)[:] = b"new"
+            os.remove("input")
+        with raises(flockfork.FlockforkError, match="has changed since the call"):
+            map_across_restart(read, rewrite_file)
+    """)
+
+
 @pytest.mark.parametrize("change", [
     "os.rename('input', 'renamed')", "os.remove('input')", "os.chmod('input', 0o600)"
 ], ids=["rename", "removal", "mode"])

@@ -97,3 +97,17 @@ def test_item_of_a_faulty_host_runs_elsewhere(create_pool, tmp_path, action):
     fork = pool.read_json("inspect", pool.read_json("forks")[0]["fork_id"])
     pool.inject_fault(fork["members"][-1]["host"], action)
     assert parent.communicate(timeout=120)[0] == "done\n"
+
+
+def test_clone_writes_no_buffer_after_the_call(shared_pool, tmp_path):
+    shared_pool.run_command(*format_command(tmp_path, """
+        def open_output():
+            global output
+            output = open("output", "w")
+            fcntl.flock(os.open("lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX)
+        flockfork.map(lambda _: output.write("late"), [0], 1, initializer=open_output, timeout=60)
+        contents = open("output").read()
+        while is_locked():
+            time.sleep(0.01)
+        assert open("output").read() == contents
+    """))

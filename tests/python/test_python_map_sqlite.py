@@ -250,3 +250,18 @@ def test_inherited_apsw_connection_raises(run_script):
         assert map_items(lambda _: memory_database.execute("select 1").fetchall(), [0]) == [[(1,)]]
         assert read_setting(database) == "old"
     """)
+
+
+def test_items_leave_the_statements_of_apsw_intact(run_script):
+    run_script("""
+        import apsw
+        create_database().close()
+        database = apsw.Connection("database")
+        blob = database.blobopen("main", "progress", "value", 1, False)
+        cursor = database.execute("insert into settings values (1), (2) returning value")
+        next(cursor)
+        with raises(ValueError, match="closed blob"):
+            map_items(lambda _: blob.read(), [0])
+        map_items(lambda _: database.close(), [0])
+        assert os.path.exists("database-journal") and list(cursor) == [(2,)]
+    """)

@@ -114,16 +114,32 @@ def test_result_file_has_the_text_after_an_iteration(run_script, tmp_path, row_c
     """)
 
 
+def test_result_file_can_be_a_codec(run_script, tmp_path):
+    rows = "".join(f"gene{index}\n" for index in range(1000))
+    (tmp_path / "table").write_text("header\n" + rows)
+    assert rows == run_script(f"""
+        import codecs
+        with fork(1) as cluster:
+            if cluster.is_clone:
+                file = codecs.getreader("ascii")(open("{tmp_path}/table", "rb"))
+                next(file)
+                cluster.commit_result_file(file)
+        print(cluster.read_result(1).decode(), end="")
+    """)
+
+
 def test_clone_completes_the_files_that_it_leaves_open(run_script, tmp_path):
     run_script(f"""
-        import bz2, ctypes, gzip, h5py, lzma, pysam, zipfile
+        import bz2, ctypes, gzip, h5py, lzma, pysam, xopen, zipfile, zstandard
         os.chdir("{tmp_path}")
         openers = dict(text=open, gzip=gzip.open, bz2=bz2.open, lzma=lzma.open)
+        openers |= {{"xopen.gz": xopen.xopen, "zstd": zstandard.open}}
         with fork(1) as cluster:
             if cluster.is_clone:
                 files = [opener(name, "at") for name, opener in openers.items()]
                 for file in files:
                     file.write("rows")
+                (bgzf_file := pysam.BGZFile("bgzf", "wb")).write(b"rows")
                 archive, table = zipfile.ZipFile("zip", "w"), h5py.File("hdf5", "w")
                 archive.writestr("member", "rows")
                 table["values"] = [1, 2]
@@ -133,8 +149,9 @@ def test_clone_completes_the_files_that_it_leaves_open(run_script, tmp_path):
                 libc = ctypes.CDLL(None)
                 libc.fopen.restype = ctypes.c_void_p
                 libc.fputs(b"rows", ctypes.c_void_p(libc.fopen(b"stdio", b"w")))
-        for name, opener in dict(openers, stdio=open).items():
+        for name, opener in dict(openers, stdio=open, bgzf=gzip.open).items():
             assert opener(name, "rt").read() == "rows", name
+        assert os.system("zstd --quiet --test zstd") == 0
         assert zipfile.ZipFile("zip").read("member") == b"rows"
         assert list(h5py.File("hdf5")["values"]) == [1, 2]
         assert [read.query_name for read in pysam.AlignmentFile("bam")] == ["r"]
