@@ -141,10 +141,14 @@ def main() -> None:
         figures = summarize_job(report, pool.run_command("report", report["fork_id"]), samples)
     counts = subprocess.check_output(["samtools", "idxstats", output_path], text=True)
     record_count = sum(sum(map(int, line.split()[2:])) for line in counts.splitlines())
-    if report["read_count"] != options.reads or record_count < options.reads:
-        raise BenchmarkError(f"the output has {record_count} records for {options.reads} reads")
+    # wgsim rounds the number of reads for each contig.
+    script = 'set -o pipefail; igzip -dc "$0" | wc -l'
+    read_count = int(subprocess.check_output(["bash", "-c", script, read_paths[0]])) // 4 * 2
+    if report["read_count"] != read_count or record_count < read_count:
+        raise BenchmarkError(f"the output has {record_count} records for {read_count} reads")
     checksum = subprocess.check_output(["cksum", output_path], text=True).split()[:2]
-    print(json.dumps(figures | {"checksum": checksum}, separators=(",", ":")))
+    figures |= {"read_count": read_count, "checksum": checksum}
+    print(json.dumps(figures, separators=(",", ":")))
 
 
 if __name__ == "__main__":
