@@ -19,3 +19,6 @@ unknown, so reading a descriptor and then rewriting its file fails too, as on a 
 
 Making the two one was rejected. A descriptor into the view would lose the bytes of the fork instant once the parent changes the file, and
 shared memory in the overlay would live on the disk and count as output.
+
+The new lookup at first kept clones from starting on a file server without `readdir`, whose error the reader took for a passing one. Four
+tests of `remote_files` showed that. Such an error is now the answer, and names are looked up one by one.

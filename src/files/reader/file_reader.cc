@@ -156,7 +156,14 @@ absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
     return size_bytes <= max_bytes;
   };
   const int directory_fd = directory.Get();
-  if (!VisitDirectoryEntries(directory_fd, add_entry)) return MakeOpenError(query.path());
+  if (!VisitDirectoryEntries(directory_fd, add_entry)) {
+    if (!IsDenial(errno) && errno != ENOSYS && errno != EOPNOTSUPP) {
+      return MakeOpenError(query.path());
+    }
+    // A file server can find names without listing any. FUSE reserves ENOSYS.
+    answer.set_error_number(errno == ENOSYS ? EOPNOTSUPP : errno);
+    return absl::OkStatus();
+  }
   if (size_bytes > max_bytes && is_index) {
     answer.set_error_number(EOVERFLOW);
     return absl::OkStatus();
