@@ -21,6 +21,10 @@ when a download gets further than before.
 
 A reply with only the start of a range failed the job; the rest is now requested (`ServerCanLimitTheSizeOfARange`).
 
+A second tester (a model) found that `Content-Length: 0` beside a chunked body still gave an empty lane, and that the
+confirming download failed on a gzip header with the time of the request. Chunks now override the length, and that download
+only has to end at the same byte.
+
 ## Rejected
 
 Refusing such servers would end CGI and HTTP/1.0 sources. The first version trusted the size in a 206 reply to a request

@@ -13,10 +13,14 @@ The first two compared names without their queries, and the third compared spell
 
 ## Fix
 
-`RemoveUrlSignature` keeps the user and every parameter but those of a known signature. A job's digest with an HTTP
-input has a second half with those names, and a stored digest matches if it is a prefix of the new one.
+`RemoveUrlSignature` keeps the user and every parameter but those of a known signature. A job's digest has a further part with those names, and a stored digest matches if it is a prefix of the new one.
 `MayNameS3Object` ignores the case of scheme and bucket, repeated slashes and dot segments, and recognizes an object's
 HTTP URL in both styles.
+
+A second tester (a model) found three gaps in the first fix. Signatures in lower case, as from `gsutil signurl`, counted
+as other inputs; names are now compared in any case. One BAM object with two unknown tokens counted as two files; equal
+ETags now identify it. A key matched after a link had got another target; the digest now has parts for the targets, which
+a submission omits if a path no longer exists.
 
 ## Rejected
 

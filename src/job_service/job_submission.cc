@@ -44,8 +44,9 @@ absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& call
                         JobStore(context.etcd).ReadKey(kHistoryVersionKey, GetEtcdDeadline()));
     FF_ASSIGN_OR_RETURN(const auto earlier,
                         JobHistory(context).FindEarlierSubmission(record.summary()));
-    if (earlier.has_value() &&
-        !record.summary().path_digest().starts_with(earlier->path_digest())) {
+    const std::string& digest = record.summary().path_digest();
+    if (earlier.has_value() && !digest.starts_with(earlier->path_digest()) &&
+        !earlier->path_digest().starts_with(digest)) {
       return absl::AlreadyExistsError(absl::StrFormat(
           "job %s has this --job-key, but other inputs or another output; choose another key, or "
           "remove that job",

@@ -17,7 +17,7 @@
 namespace flockfork {
 namespace {
 
-// The parameters of each kind of signature. The first one identifies the kind.
+// The parameters of each kind of signature, in any case. The first one identifies the kind.
 constexpr std::array kSignatureParameters = {
     "X-Amz-Signature X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires "
     "X-Amz-Security-Token X-Amz-SignedHeaders",
@@ -69,9 +69,11 @@ std::string RemoveUrlSignature(const std::string& url) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(url.substr(0, url.find('#')), absl::MaxSplits('?', 1));
   std::vector<std::string> parameters = absl::StrSplit(parts.second, '&', absl::SkipEmpty());
-  const auto get_name = [](const std::string& text) { return text.substr(0, text.find('=')); };
+  const auto get_name = [](const std::string& text) {
+    return absl::AsciiStrToLower(text.substr(0, text.find('=')));
+  };
   for (const char* name_list : kSignatureParameters) {
-    const std::vector<std::string> names = absl::StrSplit(name_list, ' ');
+    const std::vector<std::string> names = absl::StrSplit(absl::AsciiStrToLower(name_list), ' ');
     if (std::ranges::find(parameters, names.front(), get_name) == parameters.end()) continue;
     std::erase_if(parameters, [&](const std::string& parameter) {
       return absl::c_linear_search(names, get_name(parameter));

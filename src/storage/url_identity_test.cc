@@ -18,6 +18,8 @@ TEST(UrlIdentityTest, KeepsWhatCanSelectTheContent) {
 TEST(UrlIdentityTest, RemovesOnlyTheSignature) {
   EXPECT_EQ(RemoveUrlSignature("https://host/a?X-Amz-Date=1&versionId=7&X-Amz-Signature=2#b"),
             "https://host/a?versionId=7");
+  EXPECT_EQ(RemoveUrlSignature("https://host/a?x-goog-signature=1&x-goog-date=2&generation=3"),
+            "https://host/a?generation=3");
   EXPECT_EQ(RemoveUrlSignature("https://user:password@host/a?sv=1&se=2&sig=3"),
             "https://user@host/a");
 }

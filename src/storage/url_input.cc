@@ -59,7 +59,9 @@ absl::Status CheckResponse(const proto::Location& location, const HttpResponse& 
 
 // Returns the size of the whole resource, if `response` states it.
 std::optional<uint64_t> FindResourceSize(const HttpResponse& response) {
-  std::string text = response.GetHeader("content-length");
+  // A transfer encoding overrides the length.
+  std::string text =
+      response.headers.contains("transfer-encoding") ? "" : response.GetHeader("content-length");
   if (response.status_code != kOk) {
     text = response.GetHeader("content-range");
     text.erase(0, text.find('/')).erase(0, 1);
@@ -99,17 +101,18 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
   }
   FF_RETURN_IF_ERROR(CheckResponse(location, response, access.credentials));
   description.has_bytes = response.body_bytes > 0;
-  description.has_size = size_bytes.has_value();
   location.set_size_bytes(size_bytes.value_or(0));
+  const bool is_empty = size_bytes.value_or(1) == 0 && !description.has_bytes;
+  description.has_size = is_empty || location.size_bytes() > 0;
   location.set_etag(GetStrongEtag(response));
   if (location.etag().empty()) location.set_last_modified(response.GetHeader("last-modified"));
   const bool has_version = !location.etag().empty() || !location.last_modified().empty();
-  if (size_bytes == 0 && location.has_s3_object() && !has_version) {
+  if (is_empty && location.has_s3_object() && !has_version) {
     return absl::UnavailableError("the server's reply has neither content nor an ETag");
   }
-  description.supports_ranges = size_bytes == 0 ? response.status_code == kOk
-                                                : description.has_size && has_version &&
-                                                      response.status_code == kPartialContent;
+  description.supports_ranges =
+      is_empty ? response.status_code == kOk
+               : description.has_size && has_version && response.status_code == kPartialContent;
   return absl::OkStatus();
 }
 
@@ -257,7 +260,9 @@ class UrlStream final : public InputStream {
               : response.status_code == kOk && (body_bytes > 0 || !description_.has_bytes) &&
                     (!response.IsDelimitedByClose() || body_bytes == unconfirmed_bytes);
       if (is_whole) {
-        const bool is_unchanged = received == delivered && body_bytes == delivered.size_bytes &&
+        // A download that only confirms the end can differ, as by the time in a gzip header.
+        const bool is_unchanged = (received == delivered || body_bytes == unconfirmed_bytes) &&
+                                  body_bytes == delivered.size_bytes &&
                                   (!description_.has_size || body_bytes == size_bytes);
         return is_unchanged ? absl::OkStatus() : MakeChangeError();
       }

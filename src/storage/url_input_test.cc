@@ -198,6 +198,22 @@ TEST(UrlInputTest, ServerCanLimitTheSizeOfARange) {
   EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), content);
 }
 
+TEST(UrlInputTest, ChunksOverrideTheContentLength) {
+  const TestServer server([](const std::string& request) {
+    std::string reply = AnswerRequest(ServerKind::kChunks, kContent, request);
+    return reply.insert(reply.find("Transfer-Encoding"), "Content-Length: 0\r\n");
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), kContent);
+}
+
+TEST(UrlInputTest, UndelimitedContentCanHaveTheTimeOfEachRequest) {
+  int request_count = 0;
+  const TestServer server([&](const std::string& request) {
+    return AnswerRequest(ServerKind::kClose, absl::StrCat(++request_count, kContent), request);
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), absl::StrCat(2, kContent));
+}
+
 TEST(UrlInputTest, StreamOfAnotherVersionFails) {
   int request_count = 0;
   const TestServer server([&](const std::string&) {

@@ -135,6 +135,22 @@ def test_links_that_change_in_the_queue_redirect_nothing(site):
     assert not output_link.exists()
 
 
+@pytest.mark.parametrize("name", ["input_path", "output_path"])
+def test_job_key_compares_the_targets_of_links_that_exist(site, name):
+    sample, other_sample = site.create_sample(), site.create_sample()
+    path, link = getattr(sample, name), sample.input_path.parent.with_suffix(".link")
+    (other_sample.input_path.parent / path.name).write_text(other_sample.input_path.read_text())
+    link.symlink_to(path.parent)
+    setattr(sample, name, link / path.name)
+    job_id = site.submit_job(sample, f"--job-key={link}")
+    site.assert_job_succeeds(job_id, sample)
+    link.unlink()
+    assert site.submit_job(sample, f"--job-key={link}") == job_id
+    link.symlink_to(other_sample.input_path.parent)
+    result = site.run_map(sample, "--detach", f"--job-key={link}", check=False)
+    assert "other inputs or another output" in result.stderr
+
+
 @pytest.fixture
 def kraken_job(site, index_directory):
     """Returns a shared directory, the options of `map` and the command."""

@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import threading
+from dataclasses import replace
 
 import pytest
 from local_pool import wait_until
@@ -63,11 +64,10 @@ def test_job_key_matches_a_stored_digest_without_queries(job):
     job.assert_success(job.pool.start_command("wait", job_id.strip()))
     key = f"/flockfork/job-service/finished/{job_id.strip()}"
     (entry,) = json.loads(job.pool.run_etcdctl("store0", "get", "-w", "json", key))["kvs"]
-    # A failure_reason replaces the digest's second half. A checksum is optional.
+    # A failure_reason replaces all but 16 bytes of the digest. A checksum is optional.
     record = base64.b64decode(entry["value"])[CHECKSUM_BYTES:]
-    record, count = re.subn(
-        rb"\x82\x01\x20(.{16}).{16}", b"\x82\x01\x10\\1\x42\x0e" + b"-" * 14, record, 1, re.DOTALL
-    )
+    replacement = b"\x82\x01\x10\\1\x42\x16" + b"-" * 22
+    record, count = re.subn(rb"\x82\x01\x28(.{16}).{24}", replacement, record, 1, re.DOTALL)
     (job.directory / "record").write_bytes(record)
     with open(job.directory / "record") as stream:
         job.pool.run_etcdctl("store0", "put", key, stdin=stream)
@@ -108,6 +108,20 @@ def test_bam_urls_that_differ_in_their_query_are_two_files(job):
     error = process.communicate(timeout=120)[1]
     assert process.returncode == 0, error
     assert job.read_output().split(b"\n")[1::4] == [b"ACGA", b"ACGC"]
+
+
+def test_bam_object_with_two_tokens_is_one_file(job):
+    text = b"@read/1\nACGA\n+\nIIII\n@read/2\nACGC\n+\nIIII\n"
+    bam = subprocess.check_output("samtools import -O bam -s -".split(), input=text)
+    job.write_content(job.input_names[0], bam)
+    job.proxy.handle_request = lambda request: job.proxy.forward_request(
+        replace(request, path=request.path.split("&token=")[0])
+    )
+    job.input_values = [f"{job.input_values[0]}&token={token}" for token in "ab"]
+    job.scenario = replace(
+        job.scenario, command=["seqtk", "mergepe", "{1}", "{2}"], expected_output=text
+    )
+    job.assert_success(job.start_map())
 
 
 def test_successor_does_not_read_a_replaced_object(create_pool, tmp_path):

@@ -106,7 +106,14 @@ class BamLane : public LaneFile {
 
 using LaneNames = std::vector<std::vector<std::string>>;  // By input.
 
-MateSelection SelectMates(const LaneNames& names, size_t input_index, size_t lane_index) {
+// URLs with tokens of an unknown kind can name one object.
+bool HasSameEntity(const proto::Location& first, const proto::Location& second) {
+  return !first.etag().empty() && first.etag() == second.etag() && first.name() == second.name() &&
+         first.size_bytes() == second.size_bytes();
+}
+
+MateSelection SelectMates(const std::vector<LaneFiles>& lanes, const LaneNames& names,
+                          size_t input_index, size_t lane_index) {
   if (names.size() == 1 || lane_index >= names[1 - input_index].size()) {
     return EncodingRequest::ALL_MATES;
   }
@@ -114,6 +121,7 @@ MateSelection SelectMates(const LaneNames& names, size_t input_index, size_t lan
   const std::string& second_name = names[1][lane_index];
   std::error_code error;
   if (RemoveUrlSignature(first_name) != RemoveUrlSignature(second_name) &&
+      !HasSameEntity(lanes[0][lane_index]->GetLocation(), lanes[1][lane_index]->GetLocation()) &&
       !std::filesystem::equivalent(first_name, second_name, error)) {
     return EncodingRequest::MATES_OF_ONE_KIND;
   }
@@ -171,7 +179,7 @@ absl::StatusOr<BamInputs> ConvertBamLanes(std::vector<LaneFiles>& lanes_by_input
       for (const absl::string_view line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
         if (known_lines.emplace(line).second) inputs.read_group_lines.emplace_back(line);
       }
-      const MateSelection mates = SelectMates(names, input_index, lane_index);
+      const MateSelection mates = SelectMates(lanes_by_input, names, input_index, lane_index);
       lane = ConvertBamLane(std::move(lane), mates);
     }
   }

@@ -41,17 +41,33 @@ std::string HashNames(const MapOptions& options, std::string (*convert_url)(cons
   return HashText(text);
 }
 
+// Digests match if one is a prefix of the other. Stored records can have only the first part, and a
+// path that has been deleted since the job has no target to compare.
+std::string ComputePathDigest(const MapOptions& options) {
+  constexpr size_t kPartBytes = 8;
+  std::string digest = HashNames(options, RedactUrl);
+  digest += HashNames(options, RemoveUrlSignature).substr(0, kPartBytes);
+  for (const std::vector<std::string>& names : {{options.output_path}, ListLanePaths(options)}) {
+    std::string targets;
+    for (const std::string& name : names) {
+      if (IsUrl(name)) continue;
+      const absl::StatusOr<std::filesystem::path> target = ResolveOutputPath(name);
+      if (!target.ok() || (name != options.output_path && access(name.c_str(), F_OK) != 0)) {
+        return digest;
+      }
+      absl::StrAppend(&targets, target->native(), "\n");
+    }
+    digest += HashText(targets).substr(0, kPartBytes);
+  }
+  return digest;
+}
+
 proto::JobCall MakeCall(const DetachedSubmission& submission) {
   proto::JobCall call;
   call.set_operation(proto::JobCall::SUBMIT);
   *call.mutable_summary() = submission.summary;
   if (submission.summary.job_key().empty()) return call;
-  // Stored records can have only the first hash, which ignores queries.
-  std::string& digest = *call.mutable_summary()->mutable_path_digest();
-  digest = HashNames(submission.options, RedactUrl);
-  if (std::ranges::any_of(ListLanePaths(submission.options), IsHttpUrl)) {
-    digest += HashNames(submission.options, RemoveUrlSignature);
-  }
+  call.mutable_summary()->set_path_digest(ComputePathDigest(submission.options));
   return call;
 }
 
