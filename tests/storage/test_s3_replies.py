@@ -5,7 +5,9 @@ import contextlib
 import hashlib
 import json
 import os
+import random
 import signal
+import subprocess
 import threading
 from dataclasses import replace
 
@@ -25,6 +27,13 @@ from storage.storage_jobs import create_copy_scenario, create_storage_job
 from storage.storage_network import StorageNetwork
 
 from promises.client import PREVIOUS_MAP_OUTPUT
+from promises.map_scenarios import (
+    ALIGNER_SCRIPT,
+    POSITION_COUNT,
+    POSITION_STEP,
+    READ_LENGTH,
+    MapScenario,
+)
 
 MULTIPART_RECORD_COUNT = 24_000
 XML_DECLARATION = b'<?xml version="1.0" encoding="UTF-8"?>\n'
@@ -177,13 +186,17 @@ def test_failed_commit_restores_the_old_index_after_a_lost_part(create_publicati
     assert not is_published(job.read_objects()) and job.count_uploads() == 0
 
 
-@pytest.mark.parametrize("data_path", ["direct", "submitter"])
-def test_upload_that_the_server_has_ended_is_replaced(job, data_path):
+def end_upload_at_first_write(job):
     def end_upload(request):
         job.server.abort_uploads(job.output_name)
         return job.proxy.forward_request(request)
 
-    is_ended = intercept_requests(job, "write", 1, end_upload)
+    return intercept_requests(job, "write", 1, end_upload)
+
+
+@pytest.mark.parametrize("data_path", ["direct", "submitter"])
+def test_upload_that_the_server_has_ended_is_replaced(job, data_path):
+    is_ended = end_upload_at_first_write(job)
     job.assert_success(job.start_map(f"--data-path={data_path}"))
     assert is_ended.is_set()
 
@@ -302,3 +315,25 @@ def test_cleanup_after_sigkill_renews_its_keys(job, tmp_path):
     assert processes[0].wait(120) == -signal.SIGKILL
     wait_until(lambda: job.count_partial_outputs() == 0)
     assert job.read_output() == PREVIOUS_MAP_OUTPUT
+
+
+@pytest.mark.parametrize("loses_upload", [False, True])
+def test_sorted_job_survives_a_loss_in_s3(server, tmp_path, loses_upload):
+    generator, letters = random.Random(1), b"ACGT" * 64
+    bases = [generator.randbytes(READ_LENGTH).translate(letters) for _ in range(400_000)]
+    text = b"".join(b">read%d\n%s\n" % read for read in enumerate(bases))
+    order = sorted((1 + i * POSITION_STEP % POSITION_COUNT, i) for i in range(len(bases)))
+    row = b"read%d\t0\tchr1\t%d\t60\t%dM\t*\t0\t0\t%s\t*\n"
+    output = b"".join(row % (i, position, READ_LENGTH, bases[i]) for position, i in order)
+    command = ["perl", "-e", ALIGNER_SCRIPT, "{}"]
+    scenario = MapScenario([[text]], ["--clones=3", "--sort"], command, False, output, is_bam=True)
+    with create_storage_job(server, tmp_path, scenario) as job:
+        if loses_upload:
+            end_upload_at_first_write(job)
+        else:
+            lose_part(job, 1)
+        job.assert_success(job.start_map("--data-path=direct"))
+        assert any("partNumber=2&" in request.path for request in job.proxy.requests)
+        (tmp_path / "out.bam").write_bytes(job.read_content(job.output_name))
+        index = subprocess.check_output(["samtools", "index", "-o-", tmp_path / "out.bam"])
+        assert job.read_content(f"{job.output_name}.bai") == index
