@@ -20,4 +20,5 @@ An earlier attempt kept only the requests and relied on ListParts. It repaired n
 
 **Test.** `test_lost_part_is_written_again`, `test_lost_part_of_any_file_is_written_again` and `test_upload_that_the_server_has_ended_is_replaced`. None uses a distributed MinIO.
 
-**Cost.** Up to 2 GiB in the spool directory, and 256 MiB of memory. An attached job that writes more than that itself still fails if a later part is lost.
+**Cost.** Up to 2 GiB in the spool directory, and 256 MiB of memory. An attached job that writes more than that itself still fails if a later part is lost, as
+`test_attached_job_survives_a_lost_part_without_a_copy` shows. Its input can be a stream, so only a copy of the whole output could repair that.

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import hashlib
 import itertools
 import os
 import re
@@ -76,6 +77,20 @@ def inject_stall(job: StorageJob, phase: str, seconds: float = 2) -> threading.E
 
 def inject_error(job: StorageJob, phase: str, status: int, code: str) -> threading.Event:
     return intercept_requests(job, phase, float("inf"), lambda _: create_s3_error(status, code))
+
+
+def lose_part(job: StorageJob, part_number: int) -> list[Request]:
+    """Acknowledges the part without storing it, in each write before the first ListParts."""
+    lost_requests = []
+
+    def handle_request(request: Request) -> Response:
+        if f"partNumber={part_number}&" not in request.path or job.proxy.list_hosts("list"):
+            return job.proxy.forward_request(request)
+        lost_requests.append(request)
+        return Response(200, headers={"etag": f'"{hashlib.md5(request.body).hexdigest()}"'})
+
+    job.proxy.handle_request = handle_request
+    return lost_requests
 
 
 def replace_input(job: StorageJob) -> None:

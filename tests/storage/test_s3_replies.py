@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import hashlib
 import json
 import os
 import random
@@ -22,7 +21,7 @@ from storage.publication_jobs import (
     restrict_keys,
 )
 from storage.s3_server import run_s3_server
-from storage.storage_faults import intercept_requests
+from storage.storage_faults import intercept_requests, lose_part
 from storage.storage_jobs import create_copy_scenario, create_storage_job
 from storage.storage_network import StorageNetwork
 
@@ -141,20 +140,6 @@ def test_ended_upload_can_be_a_missing_key(create_publication):
     job.intercept_step(STEPS["commit_output"]._replace(phase="head"), lambda _: Response(400))
     process = job.start_map()
     assert process.wait(120) == 0 and is_published(job.read_objects())
-
-
-def lose_part(job, part_number):
-    """Acknowledges the part without storing it, in each write before the first ListParts."""
-    lost_requests = []
-
-    def handle_request(request):
-        if f"partNumber={part_number}&" not in request.path or job.proxy.list_hosts("list"):
-            return job.proxy.forward_request(request)
-        lost_requests.append(request)
-        return Response(200, headers={"etag": f'"{hashlib.md5(request.body).hexdigest()}"'})
-
-    job.proxy.handle_request = handle_request
-    return lost_requests
 
 
 @pytest.mark.parametrize("data_path", ["direct", "submitter"])
