@@ -14,8 +14,9 @@ segment as empty. A version of the added files that is larger than the listed on
 A host that has reached the limit of 64 MiB now keeps all files of another host's version, which a tester had suspected it to
 drop.
 
-**Attempts.** The first merge also ran when the listed hosts were registered but not yet listening, as after a restart of all
-daemons. It now needs a host that is down or lacks the file.
+**Attempts.** The first merge also ran when the listed hosts were registered but not yet listening, and the second when they were
+not yet registered, as during a restart of all daemons. Each wrote a needless copy on a drained host, and failed the test once. A
+smaller version is now merged only if a listed host reports the loss.
 
 **Cost.** A removed job's bytes stay in files of root until the segment expires, and its ID takes about 25 bytes of etcd. Hosts
 that launch one image at the same time can each add 64 MiB to it.

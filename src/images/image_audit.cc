@@ -95,7 +95,7 @@ absl::StatusOr<bool> ImageAudit::ReconcileVersion(const proto::StoredImageRecord
     const ReplicaCensus census = verify_listed_version(record);
     const bool is_replaced =
         version.size_bytes() <= record.parts(kAddedFilesPartIndex).size_bytes();
-    const bool is_lost = census.verified_count == 0 && !census.lost_host_name.empty();
+    const bool is_lost = census.verified_count == 0 && absl::IsDataLoss(census.failure);
     if (!is_lost && (is_replaced || !is_old)) {
       return is_old && census.verified_count >= kReplicaCount;
     }

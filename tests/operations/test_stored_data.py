@@ -99,7 +99,12 @@ def test_restore_after_all_files_have_moved_and_changed(data):
     drain_holders(pool)
     backdate_replicas(pool)
     pool.inject_fault(",".join(HOSTS), "restart")  # Each daemon audits its disk at its start.
-    wait_until(lambda: not any(data.list_copies(name, HOLDERS) for name in FILE_PATTERNS.values()))
+
+    def are_old_copies_deleted():
+        backdate_replicas(pool)  # A host that starts late can cause a further copy.
+        return not any(data.list_copies(name, HOLDERS) for name in FILE_PATTERNS.values())
+
+    wait_until(are_old_copies_deleted)
     restore_etcd(pool, data.directory / "backup.db")
     data.assert_data_is_whole(is_restored=True)
 
