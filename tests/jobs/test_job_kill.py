@@ -189,6 +189,7 @@ def test_sorted_job_takes_its_files_from_the_repeated_runs(site, is_collected):
         options += [f"--collect-directory={directory}/parts"]
     arguments = site.format_map_arguments(sample, *options, "--", *command, clone_count=2)
     process = site.pool.start_command(*arguments)
+    site.wait_until_running(sample)  # The job deletes its probe files before that.
     pattern = "parts/.flockfork-*/*/positions" if is_collected else ".flockfork-*"
     wait_until(lambda: any(p.is_file() and p.stat().st_size for p in directory.glob(pattern)), 120)
     for host in ("host1", "host2"):
