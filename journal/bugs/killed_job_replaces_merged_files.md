@@ -8,7 +8,11 @@ The README listed that they could remain. A tester (a model) of commits showed t
 
 **Fix.** They are staged and recorded like the report, and follow the output's commit. Whoever fences the output then publishes or deletes them. A wrapper
 that continues needs the merged files earlier. For it, the earlier file stays under a hidden hard link until the commit, and a failure restores it.
-The backup is consumed by the restore, so a `map` that resumes later cannot take another job's file with a reused inode for its own.
+The scripts `bowtie2` and `hisat2` need no merged file, so theirs follow the commit.
+
+The backups were first kept beside the merged files, with an empty directory for an absent one. A tester (a model) of this change found that a wrapper's
+`rmdir` of that directory then failed, and that its `mv` or `tar` kept the earlier run's files. They are now beside the output, which has a hidden entry anyway.
+So a job with its own wrapper script cannot restore a file if its output is a stream, in S3 or on another file system.
 
 The first version sent the record of such a file only after the previous update was stored, so a stopped `map` could leave it unknown to `kill`.
 A hard link to the *new* file would have pinned its inode more simply, but `gzip` refuses a file with two links.
@@ -20,4 +24,4 @@ them, and a resumed one could hide its successor's. They now move into the stagi
 An attached job with further files waits for one write to etcd before its commit, for at most 1 s.
 
 **Tests.** `tests/jobs/test_file_publication.py` stops a job before each of its calls that change a directory, and applies `kill`, `remove`, a crash
-or a pause. `test_failed_wrapper_restores_the_earlier_merged_files`.
+or a pause. `test_failed_wrapper_restores_the_earlier_merged_files`, `test_wrapper_finds_only_the_merged_file`.

@@ -110,6 +110,9 @@ proto::EarlierFile DescribeEarlierFile(const std::string& path) {
 
 absl::StatusOr<int> RunAttachedJob(MapArguments& arguments, const HostLocation& host) {
   FF_RETURN_IF_ERROR(CheckArguments(arguments, host));
+  const std::vector<std::string>& command = arguments.program.command;
+  const std::string name = command.empty() ? "" : std::filesystem::path(command[0]).filename();
+  arguments.options.has_aligner_wrapper = name == "bowtie2" || name == "hisat2";
   FF_ASSIGN_OR_RETURN(AdminClient client, ConnectToPool());
   FF_RETURN_IF_ERROR(CheckDirectAccess(arguments.options, client, host.guest_socket_path));
   return RunMapJob(

@@ -1,4 +1,4 @@
-// Lets any process undo the replacement of a file, at most once.
+// Lets any process undo the replacement of a file.
 #pragma once
 
 #include <filesystem>
@@ -8,12 +8,11 @@
 
 namespace flockfork {
 
-// Keeps the file at `path` under the unused `backup_path`, or records there that `path` is absent.
-absl::Status CreateBackup(const std::filesystem::path& path,
-                          const std::filesystem::path& backup_path);
+// Keeps the file at `path` under the unused `backup_path`, if that is on its file system.
+void CreateBackup(const std::filesystem::path& path, const std::filesystem::path& backup_path);
 
-// Gives `path` the state of the backup, unless it has another file than that of `new_identity`.
-// Deletes the backup. Does nothing without one.
+// Moves the backup to `path`, unless that has another file than that of `new_identity`, and else
+// deletes it. Does nothing without one. An empty `backup_path` says that `path` was absent.
 absl::Status RestoreBackup(const std::filesystem::path& path,
                            const std::filesystem::path& backup_path, FileIdentity new_identity);
 

@@ -64,7 +64,7 @@ TEST_F(OutputPathTest, RepeatedRenameMovesEarlierFileOnce) {
 
 TEST_F(OutputPathTest, BackupDoesNotReplaceLaterFile) {
   const std::string backup_path = path_ + ".backup";
-  ASSERT_OK(CreateBackup(path_, backup_path));
+  CreateBackup(path_, backup_path);
   ASSERT_OK(ReplaceFile(temporary_path_, path_, {}));
   ASSERT_OK(RestoreBackup(path_, backup_path, /*new_identity=*/{1, 1}));
   EXPECT_EQ(GetValue(ReadTextFile(path_)), "new");

@@ -85,7 +85,7 @@ absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& cont
         AddContext(RemoveOldIndex(index, access), "cannot delete the old index " + index.url()));
   }
   for (const StagedFiles::EarlyFile& file : files.early_files()) {
-    FF_RETURN_IF_ERROR(DeleteBackup(file.backup_path()));
+    DeleteBackup(file.backup_path()).IgnoreError();  // The job has succeeded all the same.
   }
   if (!files.collection_path().empty()) {
     FF_RETURN_IF_ERROR(MoveEntriesToParent(files.collection_path()));
@@ -187,9 +187,16 @@ absl::Status FileStager::StageFile(OutputFile& file, bool keeps_earlier_file) {
   return absl::OkStatus();
 }
 
-absl::Status FileStager::PublishEarlyFile(OutputFile& file) {
+absl::Status FileStager::PublishEarlyFile(OutputFile& file,
+                                          const std::filesystem::path& backup_directory) {
   FF_ASSIGN_OR_RETURN(const PendingRename rename, file.StageCommit());
-  const std::filesystem::path backup_path = rename.path.parent_path() / GenerateHiddenName();
+  // STAR creates its files before the fork point.
+  const absl::StatusOr<struct statx> earlier = ReadCurrentStatus(rename.path);
+  const bool is_new = earlier.ok() ? earlier->stx_size == 0 : absl::IsNotFound(earlier.status());
+  if (!is_new && backup_directory.empty()) {
+    return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
+  }
+  const std::filesystem::path backup_path = is_new ? "" : backup_directory / GenerateHiddenName();
   const FileIdentity identity = ReadFileIdentity(rename.temporary_path);
   UpdateFiles([&](StagedFiles& files) {
     StagedFiles::EarlyFile& entry = *files.add_early_files();
@@ -198,7 +205,7 @@ absl::Status FileStager::PublishEarlyFile(OutputFile& file) {
     entry.set_inode(identity.first);
     entry.set_birth_time_ns(identity.second);
   });
-  FF_RETURN_IF_ERROR(CreateBackup(rename.path, backup_path));
+  if (!is_new) CreateBackup(rename.path, backup_path);
   return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
 }
 

@@ -27,8 +27,9 @@ class FileStager {
                             const StorageAccess& access);
   // `file` is complete, and no stream.
   absl::Status StageFile(OutputFile& file, bool keeps_earlier_file = false);
-  // Like StageFile, but publishes `file` at once. DiscardStagedFiles restores the earlier one.
-  absl::Status PublishEarlyFile(OutputFile& file);
+  // Like StageFile, but publishes `file` at once. DiscardStagedFiles deletes it. If it has replaced
+  // a file, that returns from `backup_directory`, or without a backup there, `file` stays.
+  absl::Status PublishEarlyFile(OutputFile& file, const std::filesystem::path& backup_directory);
   // Stages the entries of the directory `path` for its parent.
   void StageCollection(const std::string& path);
   // Stages `index` of the object `url`, and the replacement of the earlier object's indexes.

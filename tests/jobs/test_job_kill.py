@@ -176,6 +176,18 @@ def test_failed_wrapper_restores_the_earlier_merged_files(site):
     assert not list_temporary_files(sample)
 
 
+@pytest.mark.parametrize("has_earlier_file", [False, True])
+def test_wrapper_finds_only_the_merged_file(site, has_earlier_file):
+    sample = site.create_sample()
+    path = sample.input_path.with_name("work") / "positions"
+    path.parent.mkdir()
+    if has_earlier_file:
+        path.write_text("earlier")
+    script = f'"$@"; rm {path}; rmdir {path.parent}'
+    site.run_map(sample, "--", "sh", "-ec", script, "sh", *site.format_classifier_command(path))
+    assert sample.has_correct_output() and not list_temporary_files(sample)
+
+
 @pytest.mark.parametrize("is_collected", [False, True])
 def test_sorted_job_takes_its_files_from_the_repeated_runs(site, is_collected):
     sample, gate_path = site.create_gated_sample(".bam")

@@ -216,7 +216,8 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
                                  state_.ReadValue(ComputeJobUsage).cpu_us);
   FF_RETURN_IF_ERROR(options_.recorder->WaitForCommitPermit());
   // A wrapper that continues must find the merged files.
-  const bool is_early = program_.has_wrapper() && !program_.is_resident();
+  const bool is_early =
+      program_.has_wrapper() && !program_.is_resident() && !options_.has_aligner_wrapper;
   if (is_early && merged_files_.HasFiles()) FF_RETURN_IF_ERROR(output_->FlushOutput());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   const auto stage_file = [&](OutputFile& file, bool keeps_earlier_file) {

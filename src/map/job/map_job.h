@@ -33,7 +33,8 @@ struct MapOptions {
   std::string clone_hosts;
   DataPath data_path = DataPath::kAuto;
   std::shared_ptr<CredentialSource> credentials = std::make_shared<CredentialSource>();
-  JobRecorder* recorder = nullptr;  // RunMapJob needs it.
+  bool has_aligner_wrapper = false;  // The script of an aligner, which needs no merged file.
+  JobRecorder* recorder = nullptr;   // RunMapJob needs it.
 };
 
 // Is called while the process still has one thread.

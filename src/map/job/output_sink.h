@@ -53,7 +53,11 @@ class OutputSink {
   absl::Status StageFile(OutputFile& file, bool keeps_earlier_file) {
     return stager_.StageFile(file, keeps_earlier_file);
   }
-  absl::Status PublishEarlyFile(OutputFile& file) { return stager_.PublishEarlyFile(file); }
+  // A wrapper can move or archive the directory of `file`, so the backup is beside the output.
+  absl::Status PublishEarlyFile(OutputFile& file) {
+    const std::filesystem::path path = GetDestination().shared_file().real_path();
+    return stager_.PublishEarlyFile(file, path.parent_path());
+  }
   void StageCollection(const std::string& path) { stager_.StageCollection(path); }
   absl::Status StageIndex(OutputIndex index);
 
