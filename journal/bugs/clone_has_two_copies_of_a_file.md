@@ -22,3 +22,6 @@ shared memory in the overlay would live on the disk and count as output.
 
 The new lookup at first kept clones from starting on a file server without `readdir`, whose error the reader took for a passing one. Four
 tests of `remote_files` showed that. Such an error is now the answer, and names are looked up one by one.
+
+A reviewer (a model) found that the check failed each item that read a WAL database which its parent had open, because every reader writes
+the `-shm` file. That file is now exempt (`test_items_read_a_wal_database_that_their_parent_has_open`).

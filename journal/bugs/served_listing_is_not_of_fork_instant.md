@@ -19,3 +19,7 @@ now fails.
 
 Timestamps cannot replace the watch: a directory whose last change was a removal may only have had a temporary file. So deletions stay
 unnoticed on file servers and for stored images.
+
+A reviewer (a model) found that the first fix failed `find` and `os.walk` in a directory that had lost any name, such as another job's
+staging file, and the test for a lock file that the parent had reopened. A removed name now keeps its type, so a walk needs no lookup, and
+locks and staging files are exempt (`test_removed_logs_and_reopened_locks_fail_no_directory_walk`).

@@ -22,3 +22,8 @@ created or updated after the capture.
 
 A swapped directory or link on a shared file system between two jobs of a detached parent is still missed, if its files are older than the
 capture.
+
+A reviewer (a model) found that the first rule took a new hard link and a later output in the same directory for a rename, which failed
+every job of a detached parent. Now only equal times count as one, so the rename of an older file is missed once its directory changes
+again. The same reviewer showed that the deletion of an optional shared file during a job still mixes its output, since a failed lookup is
+not logged. That was not attempted.

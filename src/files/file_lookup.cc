@@ -1,5 +1,6 @@
 #include "files/file_lookup.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
@@ -70,6 +71,14 @@ absl::StatusOr<const proto::FileAnswer*> ListEntries(AnswerResolver resolve,
                       resolve(MakeQuery(proto::FileQuery::INDEX, directory)));
   if (index->error_number() != EOVERFLOW) return index;
   return resolve(MakeQuery(proto::FileQuery::LISTING, directory));
+}
+
+bool IsTransientFile(const std::string& path) {
+  constexpr const char* kParts[] = {"/__pycache__", "/hsperfdata_", "/.flockfork-", ".lock/",
+                                    ".lck/",        "/LOCK/",       "/lock/"};
+  const std::string delimited_path = absl::StrCat("/", path, "/");
+  return std::ranges::any_of(
+      kParts, [&](const char* part) { return absl::StrContains(delimited_path, part); });
 }
 
 absl::Status MakeChangedFileError(const std::string& path) {

@@ -38,6 +38,10 @@ absl::StatusOr<FileNode> LookUpPath(AnswerResolver resolve, const std::string& p
 absl::StatusOr<const proto::FileAnswer*> ListEntries(AnswerResolver resolve,
                                                      const FileNode& directory);
 
+// Whether programs delete or empty such a file in passing, and work without it: a cache of Python
+// or the JVM, a lock, or the staging file of a job. `path` can be a single name.
+bool IsTransientFile(const std::string& path);
+
 // Returns the DataLoss error for a file whose bytes of the fork instant are gone.
 absl::Status MakeChangedFileError(const std::string& path);
 

@@ -28,13 +28,23 @@ bool IsVolatilePath(const std::string& path) {
          path.ends_with(".pyc");
 }
 
-// A new hard link or mode sets only the change time, and a rename also that of the directory.
+// A new hard link or mode sets only the change time. A rename sets it together with the directory's
+// modification time, until the next change of that directory.
 int64_t GetUpdateTime(const std::filesystem::path& path, const struct stat& status) {
+  constexpr int64_t kMaxRenameNanoseconds = 10'000'000;
+  const int64_t change_time_ns = ToNanoseconds(status.st_ctim);
   std::error_code error;
   struct stat directory {};
   stat(canonical(path, error).parent_path().c_str(), &directory);
-  return std::min(ToNanoseconds(status.st_ctim),
-                  std::max(ToNanoseconds(status.st_mtim), ToNanoseconds(directory.st_mtim)));
+  if (status.st_nlink == 1 && status.st_ctim.tv_nsec != 0 &&
+      std::abs(ToNanoseconds(directory.st_mtim) - change_time_ns) < kMaxRenameNanoseconds) {
+    return change_time_ns;
+  }
+  struct statx birth {};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BTIME, &birth);
+  const int64_t birth_time_ns =
+      (birth.stx_mask & STATX_BTIME) != 0 ? ToNanoseconds(birth.stx_btime) : 0;
+  return std::min(change_time_ns, std::max(ToNanoseconds(status.st_mtim), birth_time_ns));
 }
 
 class ReadFileLister {

@@ -99,6 +99,7 @@ def test_detached_parent_gets_no_later_shared_file(separate_view, export_directo
     view.run_flockfork("serve", "labels", "--detach", "--", *format_program(label_path))
     command = [*MAP, "--parent=labels", "--clones=1", "--input=reads.fa"]
     assert view.run_flockfork(*command).stdout == ">read old\n"
+    (export_directory.parent / "staged").hardlink_to(export_directory / "label")
     replace_label(export_directory / "log", "new")
     assert view.run_flockfork(*command).stdout == ">read old\n"
     replace_label(export_directory / "label", "new")

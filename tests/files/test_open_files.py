@@ -1,5 +1,7 @@
 """What a parent has open at the fork is used again, also by name, as in a fork(2) child."""
 
+import sys
+
 import pytest
 from file_views import run_view_pool
 
@@ -120,3 +122,13 @@ def test_shared_memory_never_has_two_values(view, expression, expected):
         result = fork.evaluate(f"({expression}).decode()")
     if result != (expected or "new"):
         assert expected is None and SECOND_COPY_MESSAGE in result["failure"]
+
+
+def test_items_read_a_wal_database_that_their_parent_has_open(view):
+    script = """import flockfork, sqlite3
+database = sqlite3.connect("genes.db")
+database.executescript("PRAGMA journal_mode=wal; CREATE TABLE a(b); INSERT INTO a VALUES (7)")
+def read_value(_):
+    return sqlite3.connect("genes.db").execute("SELECT b FROM a").fetchone()[0]
+print(*flockfork.map(read_value, range(2), clone_count=1, timeout=60))"""
+    assert view.run_flockfork("run", "--", sys.executable, "-c", script).stdout == "7 7\n"

@@ -190,3 +190,12 @@ while not os.path.exists("ready"): time.sleep(0.01)"""
         assert fork.evaluate("Path('data/idle').read_bytes()[0]") == 1
         result = fork.evaluate("Path('data/written').read_bytes()[0]")
     assert result == 1 or CHANGE_MESSAGE in result["failure"]
+
+
+def test_removed_logs_and_reopened_locks_fail_no_directory_walk(view):
+    view.run_script("mkdir -p job/.flockfork-map-files; cd job; touch label old.log index.lock")
+    with view.start_fork() as fork:
+        view.run_script("cd job; rm -r old.log .flockfork-map-files; : >index.lock")
+        assert fork.evaluate("list(Path('job').rglob('label'))") == ["job/label"]
+        assert fork.evaluate("subprocess.getoutput('find job -name label')") == "job/label"
+        assert fork.evaluate("os.path.exists('job/index.lock')") is True

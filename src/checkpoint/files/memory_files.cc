@@ -23,8 +23,9 @@ bool HasOverlap(std::vector<AddressRange> ranges) {
 }  // namespace
 
 proto::SharedFile* AddSharedFile(const SourceFile& source, proto::Descriptor& descriptor) {
-  // Each JVM opens the counters of all others.
-  if (source.GetStatus().st_nlink == 0 || source.GetPath().starts_with("/tmp/hsperfdata_")) {
+  // Each JVM opens the counters of all others, and each SQLite reader writes the WAL index.
+  if (source.GetStatus().st_nlink == 0 || source.GetPath().starts_with("/tmp/hsperfdata_") ||
+      source.GetPath().ends_with("-shm")) {
     return nullptr;
   }
   proto::SharedFile* const file = descriptor.add_shared_files();

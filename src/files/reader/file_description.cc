@@ -172,10 +172,11 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
   }
   // Programs such as tar(1) do not open an empty file, so they would get no error.
   const proto::InodeVersion& version = attributes.version();
+  const bool is_transient = IsTransientFile(name);
   errno = ESTALE;
-  return !attributes.has_changed() || !S_ISREG(status.stx_mode) || version.size_bytes() != 0 ||
-         !IsAfterFork(version.modification_time_ns()) || version.birth_time_ns() == 0 ||
-         IsAfterFork(version.birth_time_ns());
+  return !attributes.has_changed() || is_transient || !S_ISREG(status.stx_mode) ||
+         version.size_bytes() != 0 || !IsAfterFork(version.modification_time_ns()) ||
+         version.birth_time_ns() == 0 || IsAfterFork(version.birth_time_ns());
 }
 
 std::string FileDescriber::GetChangedDirectoryHandle(int directory_fd) const {

@@ -1,6 +1,5 @@
 #include "files/source/reader_pool.h"
 
-#include <absl/strings/match.h>
 #include <dirent.h>
 #include <spawn.h>
 #include <sys/wait.h>
@@ -25,11 +24,6 @@ namespace {
 constexpr int kMaxReaderCount = 8;
 constexpr Duration kQueryTimeout = 30s;
 constexpr size_t kMaxResultBytes = size_t{60} << 20;
-
-// Python and the JVM delete their own caches, and work without them.
-bool IsRuntimeCache(const std::string& path) {
-  return absl::StrContains(path, "/__pycache__") || absl::StrContains(path, "/hsperfdata_");
-}
 
 proto::FileReaderSetup DescribeParent(const proto::Descriptor& descriptor) {
   proto::FileReaderSetup setup;
@@ -149,7 +143,7 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
 absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
   const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
-  if (handle.empty() || !removal_watch_.has_value() || IsRuntimeCache(query.path())) {
+  if (handle.empty() || !removal_watch_.has_value() || IsTransientFile(query.path())) {
     return absl::OkStatus();
   }
   if (query.kind() == proto::FileQuery::ATTRIBUTES) {
@@ -160,16 +154,16 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
   }
   auto& entries = *answer.mutable_entries();
   const int listed_count = entries.size();
-  for (std::string& name : removal_watch_->ListRemovedNames(handle)) {
-    if (IsRuntimeCache("/" + name) ||
+  for (const auto& [name, is_directory] : removal_watch_->ListRemovedNames(handle)) {
+    if (IsTransientFile(name) ||
         std::ranges::binary_search(entries.begin(), entries.begin() + listed_count, name, {},
                                    &proto::FileAnswer::Entry::name)) {
       continue;
     }
     proto::FileAnswer::Entry& entry = *entries.Add();
-    entry.set_name(std::move(name));
-    entry.set_type(DT_UNKNOWN);
-    entry.set_inode(UINT32_MAX);  // readdir(3) skips the inode number 0.
+    entry.set_name(name);
+    entry.set_type(is_directory ? DT_DIR : DT_REG);  // Spares a directory walk the lookup.
+    entry.set_inode(UINT32_MAX);                     // readdir(3) skips the inode number 0.
     entry.set_listing_index(entries.size() - 1);
   }
   std::sort(entries.pointer_begin(), entries.pointer_end(),

@@ -31,7 +31,8 @@ struct RemovalWatch::Group {
         continue;
       watch->size_bytes_ += kHashEntryBytes;
       if ((event.mask & kCreationMask) != 0 || event.name.empty()) continue;
-      watch->removed_names_by_handle_[event.handle].emplace(event.name);
+      watch->removed_names_by_handle_[event.handle].emplace(event.name,
+                                                            (event.mask & FAN_ONDIR) != 0);
       watch->size_bytes_ += kNameEntryBytes + event.name.size();
     }
   }
@@ -59,13 +60,13 @@ RemovalWatch::~RemovalWatch() {
   if (group.watches.empty()) group.events.RemoveMarks();
 }
 
-std::vector<std::string> RemovalWatch::ListRemovedNames(const std::string& directory_handle) const {
+RemovalWatch::Names RemovalWatch::ListRemovedNames(const std::string& directory_handle) const {
   FanotifyGroup& events = Group::GetInstance().events;
   const absl::MutexLock lock(&events.mutex);
   events.ReadEvents();
   const auto names = removed_names_by_handle_.find(directory_handle);
   if (names == removed_names_by_handle_.end()) return {};
-  return {names->second.begin(), names->second.end()};
+  return names->second;
 }
 
 bool RemovalWatch::WasRemoved(const std::string& directory_handle, const std::string& name) const {

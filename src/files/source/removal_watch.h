@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <string>
-#include <vector>
 
 #include "process/mount_table.h"
 
@@ -19,8 +18,10 @@ class RemovalWatch {
   RemovalWatch(const RemovalWatch&) = delete;
   ~RemovalWatch();
 
+  using Names = absl::flat_hash_map<std::string, bool>;  // Each with whether it was a directory.
+
   // `directory_handle` is a result of GetFileHandle.
-  std::vector<std::string> ListRemovedNames(const std::string& directory_handle) const;
+  Names ListRemovedNames(const std::string& directory_handle) const;
   bool WasRemoved(const std::string& directory_handle, const std::string& name) const;
 
  private:
@@ -28,7 +29,7 @@ class RemovalWatch {
 
   // Guarded by the group's mutex. Only the first event of a name counts.
   absl::flat_hash_set<size_t> seen_name_hashes_;
-  absl::flat_hash_map<std::string, absl::flat_hash_set<std::string>> removed_names_by_handle_;
+  absl::flat_hash_map<std::string, Names> removed_names_by_handle_;
   size_t size_bytes_ = 0;
 };
 
