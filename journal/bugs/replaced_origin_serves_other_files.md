@@ -18,3 +18,7 @@ reboot.
 
 Two machines from one disk image still agree on the directories that the image had. A random ID in `data_directory` was rejected: a new disk
 for that directory alone would end every detached parent of the host.
+
+A reviewer (a model) found two faults of the first fix. After a reboot, tasks could not create a file on a tmpfs whose listing the image
+lacked, so a tmpfs with the sticky bit is exempt again (`test_new_tmpfs_with_a_large_listing_gives_absent_names_after_a_reboot`). And an
+unrelated hung FUSE mount delayed `serve --detach` by 30 s, so only local disks and memory are listed.

@@ -27,3 +27,6 @@ A reviewer (a model) found that the first rule took a new hard link and a later 
 every job of a detached parent. Now only equal times count as one, so the rename of an older file is missed once its directory changes
 again. The same reviewer showed that the deletion of an optional shared file during a job still mixes its output, since a failed lookup is
 not logged. That was not attempted.
+
+The rule for stored images compares a server's timestamps with the capturing host's clock. If the server is ahead by more than a file's age
+at the capture, the jobs fail until the program is detached again. A margin would let real updates pass.

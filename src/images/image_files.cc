@@ -42,7 +42,7 @@ absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
   const auto startup_files =
       std::make_shared<StoredFiles>(std::bind_front(&ReaderPool::AnswerQuery, &readers));
   FileSource source(startup_files, descriptor);
-  source.AddMountListings(descriptor);
+  source.AddMountListings(image.file_roots->mount_watch->GetInitialMounts());
   source.ReadAnswerLog(/*first_index=*/0);
   *files.mutable_results() = startup_files->ListResults();
   return files.SerializeAsString();

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from file_views import AS_USER, run_view_pool
+from file_views import AS_USER, assign_boot_ids, run_view_pool
 from local_pool import wait_until
 
 # Prints the file that each read is named after.
@@ -111,3 +111,19 @@ def test_working_directory_below_one_that_the_user_cannot_search(run_pool):
         view.pool.inject_fault("host0", "restart")
         output, errors = start_job(view, "ref/b").communicate(timeout=120)
         assert output == "b\n" or (output == "" and "has changed" in errors)
+
+
+def test_new_tmpfs_with_a_large_listing_gives_absent_names_after_a_reboot(run_pool, tmp_path):
+    mount_script = f'mount -t tmpfs scratch {tmp_path}; echo $$ >"$0/pid"'
+    with run_view_pool(run_pool, 4) as view:
+        assign_boot_ids(view.pool, 4, mount_script)
+        pid = (view.pool.directory / "host0/pid").read_text().strip()
+        script = f'seq -f {tmp_path}/name%08g 20000 | xargs touch; exec "$@"'
+        prefix = ["nsenter", "-t", pid, "-m", "sh", "-ec", script, "sh"]
+        view.run_program(*prefix, view.pool.flockfork_path, *SERVE)
+        remount_script = f"umount -l {tmp_path}; mount -t tmpfs scratch {tmp_path}"
+        view.run_program("nsenter", "-t", pid, "-m", "sh", "-ec", remount_script)
+        options = ["--parent=files", "--clones=1", "--clone-hosts=host3", "--output=-"]
+        job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
+        output, errors = job.communicate(f">{tmp_path}/new\nA\n", timeout=120)
+        assert output == "No such file or directory\n", errors

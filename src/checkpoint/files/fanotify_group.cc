@@ -30,6 +30,11 @@ std::string EncodeHandle(const char* bytes) {
 
 }  // namespace
 
+bool IsLocalDataMount(const MountEntry& mount) {
+  return !IsSystemPath(mount.mount_point) &&
+         std::ranges::count(kWatchedTypes, mount.file_system_type) > 0;
+}
+
 FanotifyGroup::FanotifyGroup(Options options)
     : options_(std::move(options)),
       events_(fanotify_init(FAN_CLASS_NOTIF | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC |
@@ -55,10 +60,7 @@ bool FanotifyGroup::HasMark(const MountEntry& mount) const {
 }
 
 bool FanotifyGroup::MarkFileSystem(int root_fd, const MountEntry& mount) {
-  if (IsSystemPath(mount.mount_point) ||
-      std::ranges::count(kWatchedTypes, mount.file_system_type) == 0) {
-    return false;
-  }
+  if (!IsLocalDataMount(mount)) return false;
   if (!AddMark(root_fd, "." + mount.mount_point)) {
     if (errno != EXDEV || mount.file_system_type != "btrfs") return false;
     // The kernel takes such a mark only at the top-level subvolume, and applies it to all.

@@ -50,6 +50,9 @@ class FanotifyGroup {
   bool has_drain_thread_ ABSL_GUARDED_BY(mutex) = false;
 };
 
+// Whether `mount` has users' files on a local disk or in memory.
+bool IsLocalDataMount(const MountEntry& mount);
+
 // Returns an empty string if the file system has no handles. `name` can be empty.
 std::string GetFileHandle(int directory_fd, const char* name);
 

@@ -84,9 +84,12 @@ absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint
   if (IsKernelFileSystem(directory.Get())) return UniqueFd();
   const proto::InodeVersion actual = GetInodeVersion(status);
   const proto::InodeVersion& expected = query.expected_version();
-  // The open triggers autofs, which has no birth times, and overlayfs can renumber a directory.
+  // The open triggers autofs, which has no birth times, each boot creates /tmp in memory anew, and
+  // overlayfs can renumber a directory.
   const bool is_same =
-      ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 && expected.birth_time_ns() == 0) ||
+      ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 &&
+       (expected.birth_time_ns() == 0 ||
+        ((status.stx_mode & S_ISVTX) != 0 && GetFileSystemType(directory.Get()) == TMPFS_MAGIC))) ||
       (actual.birth_time_ns() == expected.birth_time_ns() &&
        (actual.inode() == expected.inode() ||
         (GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC &&

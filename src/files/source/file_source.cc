@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <sys/stat.h>
 
+#include "checkpoint/files/fanotify_group.h"
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
 #include "process/mounts.h"
@@ -62,11 +63,9 @@ FileSource::FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descript
     add_path(mount.mount_point(), startup_paths_);
 }
 
-void FileSource::AddMountListings(const proto::Descriptor& descriptor) {
-  for (const proto::Mount& mount : descriptor.mounts()) {
-    if (mount.network_key().empty() && !IsSystemPath(mount.mount_point())) {
-      startup_directories_.push_back(mount.mount_point());
-    }
+void FileSource::AddMountListings(const MountTable& mounts) {
+  for (const auto& [path, mount] : mounts.GetMounts()) {
+    if (IsLocalDataMount(mount)) startup_directories_.push_back(path);
   }
 }
 

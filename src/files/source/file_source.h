@@ -6,6 +6,7 @@
 #include "files/file_client.h"
 #include "files/source/file_origin.h"
 #include "files/source/holder_table.h"
+#include "process/mount_table.h"
 
 namespace flockfork {
 
@@ -17,7 +18,7 @@ class FileSource {
 
   // Adds the listings of the local mounts' roots to the start of the log, so that an erased volume
   // does not pass for an empty one later. Call it before any other function.
-  void AddMountListings(const proto::Descriptor& descriptor);
+  void AddMountListings(const MountTable& mounts);
 
   proto::FileReply AnswerQueries(const proto::FileRequest& request);
   // The log starts with what every clone needs to start and to run programs.
