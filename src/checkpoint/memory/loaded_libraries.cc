@@ -87,9 +87,10 @@ void DescribeLoadedLibraries(std::span<const GuestMapping> mappings, ByteSource&
     const GuestMapping* const mapping = FindMapping(mappings, dynamic_address);
     if (mapping != nullptr && mapping->file != nullptr) {
       const struct stat& status = mapping->file->GetStatus();
-      const auto match = std::ranges::search(words, std::array{status.st_dev, status.st_ino});
-      if (status.st_ino != 0 && !match.empty()) {
-        file_id_index = std::min<size_t>(file_id_index, match.begin() - words.begin());
+      const std::array file_id{status.st_dev, status.st_ino};
+      const auto match = std::search(words.begin(), words.end(), file_id.begin(), file_id.end());
+      if (status.st_ino != 0 && match != words.end()) {
+        file_id_index = std::min<size_t>(file_id_index, match - words.begin());
       }
       link_maps.push_back({address, dynamic_address, mapping, words});
     } else {
