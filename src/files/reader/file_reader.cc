@@ -152,7 +152,7 @@ absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
   const size_t max_bytes = is_index ? kMaxIndexBytes : kMaxListingBytes;
   const auto add_entry = [&](const DirectoryEntry& entry) {
     if (!entry.IsDotEntry()) {
-      entries_by_name.try_emplace(std::string(entry.name), entry.type, entry.inode)
+      entries_by_name.try_emplace(std::string(entry.name), ListedEntry{entry.type, entry.inode})
           .first->second.listing_index = listed_count++;
     }
     size_bytes += entry.name.size() + kEntryOverheadBytes;
