@@ -12,7 +12,8 @@ The scripts `bowtie2` and `hisat2` need no merged file, so theirs follow the com
 
 The backups were first kept beside the merged files, with an empty directory for an absent one. A tester (a model) of this change found that a wrapper's
 `rmdir` of that directory then failed, and that its `mv` or `tar` kept the earlier run's files. They are now beside the output, which has a hidden entry anyway.
-So a job with its own wrapper script cannot restore a file if its output is a stream, in S3 or on another file system.
+The same tester found that a restored file kept the index that the failed wrapper had made, which is now deleted.
+A job with its own wrapper script cannot restore a file if its output is a stream, in S3 or on another file system.
 
 The first version sent the record of such a file only after the previous update was stored, so a stopped `map` could leave it unknown to `kill`.
 A hard link to the *new* file would have pinned its inode more simply, but `gzip` refuses a file with two links.

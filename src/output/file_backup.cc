@@ -15,11 +15,16 @@ absl::Status RestoreBackup(const std::filesystem::path& path,
   const absl::StatusOr<struct statx> file = ReadCurrentStatus(path);
   if (!absl::IsNotFound(file.status())) FF_RETURN_IF_ERROR(file.status());
   const bool is_new = file.ok() && GetFileIdentity(*file) == new_identity;
-  const bool has_failed = backup_path.empty() ? is_new && unlink(path.c_str()) != 0
-                                              : (is_new || !file.ok()) &&
-                                                    rename(backup_path.c_str(), path.c_str()) != 0;
-  if (has_failed && errno != ENOENT) {
-    return MakeErrnoError("cannot restore the earlier %s", path.native());
+  // A wrapper can have indexed the new file.
+  if (backup_path.empty() && is_new) {
+    for (const std::string& index_path : ListIndexPaths(path)) unlink(index_path.c_str());
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+      return MakeErrnoError("cannot delete %s", path.native());
+    }
+  } else if (!backup_path.empty() && (is_new || !file.ok()) &&
+             !absl::IsNotFound(ReadCurrentStatus(backup_path).status())) {
+    const absl::Status status = ReplaceFile(backup_path, path, ListIndexPaths(path));
+    if (!absl::IsNotFound(status)) FF_RETURN_IF_ERROR(status);
   }
   return DeleteBackup(backup_path);
 }

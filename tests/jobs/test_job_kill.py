@@ -169,10 +169,11 @@ def test_failed_wrapper_restores_the_earlier_merged_files(site):
         path = sample.input_path.with_name(name)
         if earlier_content is not None:
             path.write_text(earlier_content)
-        script = f'"$@" && test "$(wc -l <{path})" = 100 && exit 7'
+        script = f'"$@" && test "$(wc -l <{path})" = 100 && touch {path}.bai && exit 7'
         command = ["--", "sh", "-c", script, "sh", *site.format_classifier_command(path)]
         assert "status 7" in site.run_map(sample, *command, check=False).stderr
         assert (path.read_text() if path.exists() else None) == earlier_content
+        assert not path.with_suffix(".bai").exists()
     assert not list_temporary_files(sample)
 
 
