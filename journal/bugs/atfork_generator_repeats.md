@@ -20,3 +20,15 @@ process ID. The clone's log still names such a module.
 **Review.** `tcl_library_refuses_threaded_fork.sh` (area `review_memory`): the constant "srand" in libtcl caused a
 refusal, which Python's hook did not lift. Function names are now sought among the dynamic symbols only, and a Python
 hook counts. `tests/state/seed_function_name.c` checks the constant; only the script checks the Python hook.
+
+## Found again
+
+Found by a tester (a model), area `limits`.
+
+**Symptom.** In a parent with a second thread, a generator that reseeds in a pthread_atfork child handler repeats.
+
+**Cause.** Not located.
+
+**Open.** No fix has been attempted.
+
+**Test.** `tests/known_bugs/processes/atfork_generator_repeats.sh`, an expected failure.

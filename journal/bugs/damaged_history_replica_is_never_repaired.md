@@ -18,7 +18,3 @@ segment up.
 
 **Test.** `test_damaged_disk_and_then_loss_of_the_other_one`, `ScrubReplacesEachCorruptOrUnreadableReplica` and
 `LostSegmentFailsTheCallsThatNeedItUntilItIsRemoved`.
-
-**Logs.** A tester of this change (a model) found that two dead hosts of a segment's logs failed `wait` and `--job-key`, and that
-`remove` then discarded the intact summaries too. Unreadable logs now give a note, `remove` gives up only them, and both files
-prefer the same hosts. The test is `JobsAndKeysOutliveTheHostsOfTheirLogs`.

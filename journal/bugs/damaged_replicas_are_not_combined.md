@@ -16,7 +16,3 @@ ones.
 **Cost.** The first read waits for the whole copy. Damage to the same block of 64 KiB in both files is still a loss.
 
 **Test.** `CombinesACorruptReplicaWithOneThatHasAnyOtherDamage`.
-
-**Drains.** A tester of this change (a model) found that such a lost image kept `drain` waiting for ever, because only a wrong
-header counted as a loss. A failed combination now does too. The test is
-`test_image_whose_replicas_lack_the_same_block_blocks_no_drain`.

@@ -14,7 +14,3 @@ s, and the renamed daemon would otherwise vouch for itself.
 **Cost.** Before an image's old copy is deleted, both listed replicas are read whole instead of by their headers.
 
 **Test.** `test_renamed_hosts`, with new and with exchanged names.
-
-**Not fixed.** A tester of this change (a model) showed that a detached parent still asks its host's old name for files that it
-has not stored, so such a task fails after its timeout. The steps for renaming a host now include the parent's replacement. Asking
-the host at the old address was rejected: `forget` deletes that address, and another machine can have it.

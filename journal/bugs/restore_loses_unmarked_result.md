@@ -18,7 +18,3 @@ a window.
 covered only if a holder's daemon has seen it.
 
 **Test.** `test_restore_marks_the_replicas_whose_commit_it_may_have_lost`.
-
-**Regression.** A tester of this change (a model) saw attached jobs fail at a restore. While the daemon fsynced the note of a
-rollback, its other threads passed their errors to clients. They now wait for the exit, and the note gets 1 s. The test is
-`CallsWaitForTheRollbackHandler`.

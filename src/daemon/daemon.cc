@@ -101,8 +101,7 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> RegisterHost(EtcdClient& etcd,
   // The exit ends the clones. Their attempt numbers, and every revision in memory, belong to the
   // lost history.
   etcd.SetRollbackHandler([&data_directory] {
-    const auto note = std::async(NoteEtcdRollback, std::cref(data_directory));
-    note.wait_for(1s);  // A stalled disk must not keep the clones running.
+    NoteEtcdRollback(data_directory);
     _exit(EXIT_FAILURE);
   });
   std::unique_ptr<HostRegistry> registry;

@@ -48,19 +48,13 @@ absl::Status MoveReplica(const ClusterContext& context, const proto::StoredImage
   const auto is_missing = [&](const std::string& name) {
     return absl::IsDataLoss(ProbeReplica(context, part, name));
   };
-  const auto is_corrupt = [&] {
-    return absl::IsDataLoss(context.results.GetReplicaClient().VerifyReplica(
-        host_name, part, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token));
-  };
   const absl::StatusOr<std::string> target_name =
       ReplicaPlacement(context.forks.GetEtcdClient(), context.results.GetReplicaClient(),
                        stop_token)
           .CopyToTarget(part, host_name, reason);
-  // An image that no host has any more, or whose replicas lack the same block, must not keep a
-  // drain waiting.
+  // An image that no host has any more must not keep a drain waiting.
   if (target_name.ok() || (reason == MoveReason::kDrain &&
-                           ((absl::IsDataLoss(target_name.status()) && is_corrupt()) ||
-                            std::ranges::all_of(part.record().replica_hosts(), is_missing)))) {
+                           std::ranges::all_of(part.record().replica_hosts(), is_missing))) {
     return FinishMove(context, part, host_name, target_name.value_or(""));
   }
   return AddContext(target_name.status(), absl::StrCat("image_id=", record.image_id(),

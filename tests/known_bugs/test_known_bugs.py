@@ -12,7 +12,9 @@ from pathlib import Path
 import pytest
 from local_pool import BUILD_DIRECTORY
 
-SCRIPT_PATHS = sorted(Path(__file__).parent.glob("scripts/*.sh"))
+SCRIPT_PATHS = sorted(
+    path for path in Path(__file__).parent.glob("*/*.sh") if path.parent.name != "helpers"
+)
 
 
 class KnownBugError(Exception):

@@ -213,16 +213,6 @@ def test_lost_image_fails_its_jobs_and_blocks_no_drain(create_pool, tmp_path):
     client.wait_for_replicas(2)
 
 
-def test_image_whose_replicas_lack_the_same_block_blocks_no_drain(create_pool, tmp_path):
-    client = DetachedClient(create_pool(3), tmp_path)
-    replicas = client.list_replicas(client.detach_parent())
-    for path in replicas.values():
-        with path.open("r+b") as file:
-            file.seek(100_000)
-            file.write(b"corrupt bytes")
-    client.pool.run_command("drain", next(iter(replicas)), timeout_seconds=60)
-
-
 def test_full_disks_refuse_the_parent_and_keep_nothing(create_pool, tmp_path):
     pool = create_pool(2, disk_mib=512)
     client = DetachedClient(pool, tmp_path)

@@ -16,7 +16,6 @@ from test_store_restore import (
     is_follower,
     power_off,
     read_key,
-    run_slow_init,
     run_store_command,
     start_waiting_stores,
 )
@@ -112,7 +111,17 @@ def test_slow_init_does_not_prefer_a_database_that_is_ahead_of_its_log(create_po
     shutil.rmtree(directory)
     shutil.copytree(backup.parent, directory)
 
-    run_slow_init(pool, follower, tmp_path)
+    # The leases expire in the private etcd before it answers the first request.
+    wrapper_path = tmp_path / "etcdctl"
+    wrapper_path.write_text(
+        f'#!/bin/sh\ncase "$*" in *" get "*) mkdir {tmp_path}/delayed && sleep 6; esac\n'
+        f'exec {shutil.which("etcdctl")} "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    environment = pool.environment | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    config_path = pool.directory / follower / "flockforkd.toml"
+    pool.run_command("store", "init", "--config", config_path, env=environment)
+    assert (tmp_path / "delayed").is_dir()
     run_store_command(pool, "init", [leader, other])
     pool.inject_fault(",".join(STORES), "restart")
     assert read_key(pool, follower) == "confirmed"

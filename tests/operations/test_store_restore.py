@@ -295,20 +295,6 @@ def test_init_prefers_a_commit_to_more_entries_of_a_deposed_leader(create_pool):
     assert pool.run_etcdctl(leader, "get", "key", "--print-value-only").strip() == "confirmed"
 
 
-def run_slow_init(pool, store, tmp_path):
-    """The leases expire in the member's private etcd before it answers the first request."""
-    wrapper_path = tmp_path / "etcdctl"
-    wrapper_path.write_text(
-        f'#!/bin/sh\ncase "$*" in *" get "*) mkdir {tmp_path}/delayed && sleep 6; esac\n'
-        f'exec {shutil.which("etcdctl")} "$@"\n'
-    )
-    wrapper_path.chmod(0o755)
-    environment = pool.environment | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
-    config_path = pool.directory / store / "flockforkd.toml"
-    pool.run_command("store", "init", "--config", config_path, env=environment)
-    assert (tmp_path / "delayed").is_dir()
-
-
 def test_slow_init_does_not_prefer_a_lagging_member(create_pool, tmp_path):
     pool = create_pool(4)  # Each host has a lease of 3 s.
     follower = next(store for store in STORES if is_follower(pool, store))
@@ -317,7 +303,16 @@ def test_slow_init_does_not_prefer_a_lagging_member(create_pool, tmp_path):
     pool.run_etcdctl(current_stores[0], "put", "key", "confirmed")
     power_off(pool, STORES)
 
-    run_slow_init(pool, follower, tmp_path)
+    # The leases expire in the follower's private etcd before it answers the first request.
+    wrapper_path = tmp_path / "etcdctl"
+    wrapper_path.write_text(
+        f'#!/bin/sh\nmkdir {tmp_path}/delayed && sleep 6\nexec {shutil.which("etcdctl")} "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    environment = pool.environment | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    config_path = pool.directory / follower / "flockforkd.toml"
+    pool.run_command("store", "init", "--config", config_path, env=environment)
+    assert (tmp_path / "delayed").is_dir()
     run_store_command(pool, "init", current_stores)
     pool.inject_fault(",".join(STORES), "restart")
     assert pool.run_etcdctl(follower, "get", "key", "--print-value-only").strip() == "confirmed"

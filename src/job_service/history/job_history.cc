@@ -119,19 +119,26 @@ absl::StatusOr<JobHistory::SegmentList> JobHistory::ListSegments() const {
   return SegmentList{std::move(segments), version.mod_revision()};
 }
 
-absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegmentFile(const std::string& name) const {
-  const absl::StatusOr<proto::ReplicatedFile> file = files_.FindFile(name);
-  if (absl::IsNotFound(file.status())) return absl::AbortedError(file.status().message());
-  FF_RETURN_IF_ERROR(file.status());
-  return ReadList(files_, *file);
-}
-
-std::string JobHistory::ReadLogTail(const proto::HistorySegment& segment, int index) const {
-  const std::string name = segment.name() + kLogsSuffix;
-  absl::StatusOr<proto::JobRecordList> logs = ReadSegmentFile(name);
-  if (absl::IsAborted(logs.status())) logs = ReadSegmentFile(name);  // It may have moved.
-  if (logs.ok() && index < logs->records_size()) return logs->records(index).log_tail();
-  return "flockfork: both replicas of this job's log are lost or on hosts that are down\n";
+absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(
+    const proto::HistorySegment& segment) const {
+  const auto read_list = [&](const char* suffix) -> absl::StatusOr<proto::JobRecordList> {
+    const absl::StatusOr<proto::ReplicatedFile> file = files_.FindFile(segment.name() + suffix);
+    if (absl::IsNotFound(file.status())) return absl::AbortedError(file.status().message());
+    FF_RETURN_IF_ERROR(file.status());
+    return ReadList(files_, *file);
+  };
+  FF_ASSIGN_OR_RETURN(proto::JobRecordList list, read_list(kSummariesSuffix));
+  const absl::StatusOr<proto::JobRecordList> logs = read_list(kLogsSuffix);
+  if (!absl::IsDataLoss(logs.status())) FF_RETURN_IF_ERROR(logs.status());
+  proto::JobRecordList remaining;
+  for (int index = 0; index < list.records_size(); ++index) {
+    proto::JobRecord& record = *list.mutable_records(index);
+    record.set_log_tail(logs.ok() && index < logs->records_size()
+                            ? logs->records(index).log_tail()
+                            : "flockfork: both replicas of this job's log are lost\n");
+    if (!IsJobRemoved(segment, record.summary().job_id())) remaining.add_records()->Swap(&record);
+  }
+  return remaining;
 }
 
 absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
@@ -150,13 +157,10 @@ absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
           std::ranges::count(segment.key_hashes(), key_hash) == 0) {
         continue;
       }
-      FF_ASSIGN_OR_RETURN(const auto list, ReadSegmentFile(segment.name() + kSummariesSuffix));
-      const auto record = std::ranges::find_if(list.records(), [&](const auto& candidate) {
-        return is_match(candidate) && !IsJobRemoved(segment, candidate.summary().job_id());
-      });
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
+      const auto record = std::ranges::find_if(list.records(), is_match);
       if (record == list.records().end()) continue;
       result = *record;
-      result->set_log_tail(ReadLogTail(segment, static_cast<int>(record - list.records().begin())));
       break;
     }
     return absl::OkStatus();
@@ -306,16 +310,12 @@ absl::Status JobHistory::RemoveLostSegment(const std::string& name) const {
     if (entry.mod_revision() == 0) {
       return absl::NotFoundError("the job history has no segment " + absl::CEscape(name));
     }
-    const absl::Status status = ReadSegmentFile(name + kSummariesSuffix).status();
-    if (absl::IsAborted(status)) return status;
-    if (!status.ok() || !IsRecordIntact(entry)) return DeleteSegment(name, /*deletes_files=*/false);
-    if (ReadSegmentFile(name + kLogsSuffix).ok()) {
+    if (const auto segment = DecodeRecord<proto::HistorySegment>(entry);
+        segment.ok() && ReadSegment(*segment).ok()) {
       return absl::FailedPreconditionError(
           name + " is readable; remove its jobs one by one, or drain its hosts to move it");
     }
-    return RunOperations(context_.etcd, {MakeDelete(kReplicatedFilePrefix + name + kLogsSuffix)},
-                         GetEtcdDeadline())
-        .status();
+    return DeleteSegment(name, /*deletes_files=*/false);
   });
 }
 
@@ -344,7 +344,7 @@ absl::Status JobHistory::RemoveJob(const std::string& job_id) const {
     etcd::TxnRequest request;
     for (proto::HistorySegment& segment : history.segments) {
       if (!MayContainJob(segment, job_id)) continue;
-      FF_ASSIGN_OR_RETURN(const auto list, ReadSegmentFile(segment.name() + kSummariesSuffix));
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
       const auto is_job = [&](const auto& record) { return record.summary().job_id() == job_id; };
       if (std::ranges::none_of(list.records(), is_job)) continue;
       // The files do not change, because a backup of etcd may list them.

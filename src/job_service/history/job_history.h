@@ -43,7 +43,7 @@ class JobHistory {
   absl::Status ListJobs(const JobFilter& filter, const SummaryConsumer& consume) const;
   // The job is final.
   absl::Status RemoveJob(const std::string& job_id) const;
-  // Gives up a segment, or only its logs if the rest is readable. Refuses one that is all readable.
+  // Gives up the jobs of a segment. Refuses one that is readable.
   absl::Status RemoveLostSegment(const std::string& name) const;
 
   // Moves final records from etcd to new segments, and deletes what exceeds the limits.
@@ -56,10 +56,8 @@ class JobHistory {
   };
 
   absl::StatusOr<SegmentList> ListSegments() const;
-  // Includes the removed jobs. Returns Aborted if the file has been moved or deleted.
-  absl::StatusOr<proto::JobRecordList> ReadSegmentFile(const std::string& name) const;
-  // Returns a note if the log is unreadable, since a job's state and key do not depend on it.
-  std::string ReadLogTail(const proto::HistorySegment& segment, int index) const;
+  // Omits the removed jobs. Returns Aborted if the segment has been deleted.
+  absl::StatusOr<proto::JobRecordList> ReadSegment(const proto::HistorySegment& segment) const;
   absl::StatusOr<std::optional<proto::JobRecord>> FindArchivedJob(
       const proto::JobSummary& pattern) const;
   absl::Status ListArchivedJobs(const JobFilter& filter, const SummaryConsumer& consume) const;

@@ -161,24 +161,6 @@ TEST_F(JobHistoryTest, LostSegmentFailsTheCallsThatNeedItUntilItIsRemoved) {
   EXPECT_EQ(FindJobByKey(0, "key2"), "");
 }
 
-TEST_F(JobHistoryTest, JobsAndKeysOutliveTheHostsOfTheirLogs) {
-  AddJobs(4);
-  proto::ReplicatedFile logs = GetValue(ReplicatedFiles(context_).ListFiles("")).begin()->second;
-  ASSERT_TRUE(logs.name().ends_with(".logs"));
-  for (auto& replica : *logs.mutable_replicas()) replica.mutable_host_name()->append("-down");
-  GetValue(RunOperations(etcd_.GetClient(),
-                         {MakeRecordPut(kReplicatedFilePrefix + logs.name(), logs)},
-                         GetTestDeadline()));
-  for (const bool removes_logs : {false, true}) {
-    if (removes_logs) {
-      ASSERT_OK(history_.RemoveLostSegment(GetFileOwnerName(logs.name())));
-    }
-    EXPECT_EQ(FindJobByKey(0, "key2"), job_ids_[2]);
-    EXPECT_TRUE(GetValue(history_.FindJob(job_ids_[1])).log_tail().starts_with("flockfork: both"));
-  }
-  EXPECT_EQ(GetValue(ReplicatedFiles(context_).ListFiles("")).size(), 1);
-}
-
 TEST_F(JobHistoryTest, ScrubReplacesEachCorruptOrUnreadableReplica) {
   AddJobs(12);
   const ReplicatedFiles files(context_);

@@ -64,9 +64,7 @@ absl::Status ReplicatedFiles::AddReplicas(proto::ReplicatedFile& file, const std
                       context_.hosts.GetLiveHosts(GetEtcdDeadline(),
                                                   std::max<int64_t>(last_drain.mod_revision(), 1)));
   std::ranges::sort(hosts, {}, [&](const proto::HostRecord& record) {
-    // The files of a segment share their hosts, so that fewer pairs of hosts can lose a part of it.
-    return std::pair(record.is_draining(),
-                     HashStably(GetFileOwnerName(file.name()) + record.host().name()));
+    return std::pair(record.is_draining(), HashStably(file.name() + record.host().name()));
   });
   std::string errors;
   for (const proto::HostRecord& record : hosts) {

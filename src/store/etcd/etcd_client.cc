@@ -2,7 +2,6 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
-#include <absl/synchronization/mutex.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -30,15 +29,6 @@ constexpr Duration kMaxConfirmationTimeout = 5s;
 constexpr Duration kMajorityLossTimeout = 10s;
 constexpr char kRollbackMessage[] = "etcd has returned to an earlier state";
 constexpr char kUnconfirmedMessage[] = "no majority of the members confirmed its response";
-
-// Held while a rollback handler runs. The daemon's ends the process, and its other threads must not
-// pass their errors to clients meanwhile.
-ABSL_CONST_INIT absl::Mutex rollback_mutex(absl::kConstInit);  // Guards no data.
-
-absl::Status MakeRollbackError() {
-  const absl::MutexLock lock(&rollback_mutex);
-  return absl::DataLossError(kRollbackMessage);
-}
 
 // etcd also reports transient conditions as FailedPrecondition ("not leader") and as
 // ResourceExhausted ("too many requests"). It can apply a write and still answer "space exceeded".
@@ -237,7 +227,7 @@ absl::Status EtcdClient::RevokeLease(int64_t lease_id, TimePoint deadline) {
 }
 
 absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) {
-  if (is_rolled_back_) return MakeRollbackError();
+  if (is_rolled_back_) return absl::DataLossError(kRollbackMessage);
   std::string last_error = "the deadline passed before the first try";
   for (size_t try_count = 0; Clock::now() < deadline;) {
     const uint64_t selection = selection_;
@@ -346,16 +336,13 @@ absl::Status EtcdClient::CheckForRollback(etcd::ResponseHeader header, int64_t e
       return absl::UnavailableError("etcd is unavailable (a member has sent a stale response)");
     }
   }
-  if (!UpdateKnownRevision(header, expected_revision)) {
-    const absl::MutexLock lock(&rollback_mutex);
-    if (!is_rolled_back_.exchange(true)) {
-      spdlog::critical("{}: its revision was {} in cluster {:x} and is now {} in cluster {:x}",
-                       kRollbackMessage, expected_revision, cluster_id_.load(), header.revision(),
-                       header.cluster_id());
-      on_rollback_();
-    }
+  if (!UpdateKnownRevision(header, expected_revision) && !is_rolled_back_.exchange(true)) {
+    spdlog::critical("{}: its revision was {} in cluster {:x} and is now {} in cluster {:x}",
+                     kRollbackMessage, expected_revision, cluster_id_.load(), header.revision(),
+                     header.cluster_id());
+    on_rollback_();
   }
-  return is_rolled_back_ ? MakeRollbackError() : absl::OkStatus();
+  return is_rolled_back_ ? absl::DataLossError(kRollbackMessage) : absl::OkStatus();
 }
 
 std::shared_ptr<grpc::Channel> EtcdClient::GetChannel(uint64_t selection) const {

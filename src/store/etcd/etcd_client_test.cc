@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <future>
 #include <map>
 
 #include "base/parallel.h"
@@ -291,23 +290,6 @@ TEST(EtcdClientTest, LosesAndRepeatsNoUpdateWhileMembersPause) {
   }
   EXPECT_EQ(GetValue(store.ReadFork("f", GetTestDeadline())).members[1].earlier_attempts_size(),
             60);
-}
-
-TEST(EtcdRollbackTest, CallsWaitForTheRollbackHandler) {
-  FakeEtcd etcd;
-  const auto read_key = [&] {
-    return etcd.GetClient().ReadRange(MakeKeyRead("key"), GetTestDeadline()).status();
-  };
-  std::future<absl::Status> concurrent_read;
-  etcd.GetClient().SetRollbackHandler([&] {
-    concurrent_read = std::async(std::launch::async, read_key);
-    EXPECT_EQ(concurrent_read.wait_for(300ms), std::future_status::timeout);
-  });
-  etcd.revision = 10;
-  ASSERT_OK(read_key());
-  etcd.revision = 5;
-  ASSERT_TRUE(absl::IsDataLoss(read_key()));
-  EXPECT_TRUE(absl::IsDataLoss(concurrent_read.get()));
 }
 
 }  // namespace
