@@ -22,3 +22,7 @@ Commit `eca30630` has them: CRAM, duplicate marking, filters, preemption and sev
 
 Pools share 32 cores among 12 workers instead of 16. Each test's commands end with it, also on a shared pool. MinIO and Apptainer have fixed versions, and a failed installation stops the run.
 No test's limits, timing, workload or seed changed.
+
+The first version of that cleanup also ended a Slurm controller that one test had restarted for the next. Servers now last as long as their pool.
+
+GCC accepted two constructs that the sanitizers' Clang 14 does not: `std::ranges::search`, and an aggregate that is initialized with parentheses. Only the instrumented builds show such errors.

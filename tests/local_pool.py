@@ -47,6 +47,7 @@ class LocalPool:
             "PYTHONPATH": str(flockfork_path.parent.parent / "lib/python3/dist-packages"),
         }
         self._processes: list[subprocess.Popen[Any]] = []
+        self._servers: set[subprocess.Popen[Any]] = set()
 
     def start_pool(
         self,
@@ -74,7 +75,7 @@ class LocalPool:
         try:
             yield
         finally:
-            for process in self._processes[earlier_count:]:
+            for process in set(self._processes[earlier_count:]) - self._servers:
                 process.kill()
                 # A process that waits for a paused host ends with the pool.
                 with contextlib.suppress(subprocess.TimeoutExpired):
@@ -90,6 +91,11 @@ class LocalPool:
         command = list(map(str, (self.flockfork_path, *arguments)))
         process = subprocess.Popen(command, **(defaults | options))
         self._processes.append(process)
+        return process
+
+    def start_server(self, *arguments: Argument, **options: Any) -> subprocess.Popen[Any]:
+        """Like start_command, for a process that later tests of this pool need too."""
+        self._servers.add(process := self.start_command(*arguments, **options))
         return process
 
     def run_command(

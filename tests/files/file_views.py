@@ -106,7 +106,7 @@ def assign_boot_ids(pool: LocalPool, host_count: int, mount_script: str = "") ->
         command: list[Argument] = ["unshare", "-m", "sh", "-ec", script, directory, daemon_path]
         with open(directory / "log", "a") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            pool.start_command("local", "exec", host, "--", *command, **streams)
+            pool.start_server("local", "exec", host, "--", *command, **streams)
     wait_until(lambda: all(pool.read_daemon_log(host).count(" is ready at ") > 1 for host in hosts))
     wait_until(lambda: [row["state"] for row in pool.read_json("hosts")] == ["ready"] * host_count)
 

@@ -75,7 +75,7 @@ class SlurmCluster:
     def _start_daemon(self, host: str, name: str, *arguments: str) -> subprocess.Popen[Any]:
         with open(self.directory / "daemons.log", "a") as log:
             command = ("local", "exec", host, "--", f"/usr/sbin/{name}", *arguments)
-            return self.pool.start_command(*command, stdout=log, stderr=log)
+            return self.pool.start_server(*command, stdout=log, stderr=log)
 
     def start_controller(self) -> None:
         self._controller = self._start_daemon(CONTROLLER_HOST, "slurmctld", "-D")

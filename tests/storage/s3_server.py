@@ -23,7 +23,7 @@ SECRET_ACCESS_KEY = "test/secret+8d1c7b"
 
 
 def find_minio() -> str:
-    path = shutil.which("minio", path=f"{MINIO_DIRECTORY}:{os.environ['PATH']}")
+    path = shutil.which("minio", path=MINIO_DIRECTORY)
     assert path, "minio is missing; install micromamba and run scripts/install-dependencies.sh"
     return path
 

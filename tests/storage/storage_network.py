@@ -38,4 +38,4 @@ class StorageNetwork:
         """The server ends with the pool."""
         streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": None}
         arguments = ("local", "exec", SERVER_NODE, "--", *command)
-        return self.pool.start_command(*arguments, **(streams | options))
+        return self.pool.start_server(*arguments, **(streams | options))
