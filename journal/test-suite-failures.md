@@ -5,7 +5,7 @@ Three of four runs on changes after `3e673cad` failed, and one run on that commi
 ## The postponed changes
 
 Commit `eca30630` has them: CRAM, duplicate marking, filters, preemption and several processes for each Python clone, mixed with bug fixes. The commit after it restores the tree of
-`3e673cad`. Its bug fixes were ported singly, each with its file in `bugs/`. Its fixes for LLVM's OpenMP and for the messages about refused programs are not yet ported; those bugs are known issues.
+`3e673cad`. Its bug fixes were ported singly, each with its file in `bugs/`. Its clearer message for a deadlock in Polars is not ported; that bug is a known issue.
 
 ## The failures
 
