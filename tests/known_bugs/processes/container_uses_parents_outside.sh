@@ -17,7 +17,7 @@ sockets=(--bind "$socket_directory/guest.sock" /run/flockfork/guest.sock)
 is_control || sockets+=(--bind "$socket_directory/admin.sock" /run/flockfork/admin.sock)
 run_in_container() {
   timeout 50 flockfork local exec host1 -- env -u FLOCKFORK_POOL -u FLOCKFORK_SOCKET -u TMPDIR bwrap --unshare-all --ro-bind /usr /usr --symlink usr/bin /bin \
-    --symlink usr/lib /lib --symlink usr/lib64 /lib64 --ro-bind "$PREFIX" "$PREFIX" --proc /proc --dev /dev --tmpfs /tmp \
+    --symlink usr/lib /lib --symlink usr/lib64 /lib64 --tmpfs /tmp --ro-bind "$PREFIX" "$PREFIX" --proc /proc --dev /dev \
     "${sockets[@]}" --bind "$work_directory/sandbox" /data --chdir /data "$@"
 }
 run_in_container test ! -e "$work_directory/private" || fail_setup "the container does not start, or sees the directory"
