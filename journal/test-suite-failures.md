@@ -26,3 +26,5 @@ No test's limits, timing, workload or seed changed.
 The first version of that cleanup also ended a Slurm controller that one test had restarted for the next. Servers now last as long as their pool.
 
 GCC accepted two constructs that the sanitizers' Clang 14 does not: `std::ranges::search`, and an aggregate that is initialized with parentheses. Only the instrumented builds show such errors.
+
+The watchdog's unit test failed under ThreadSanitizer only after earlier tests had left the thread `ff-fanotify`, and passed 6 of 6 runs alone. It now runs in a new process, with the same assertions.

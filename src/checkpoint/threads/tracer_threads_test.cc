@@ -49,7 +49,7 @@ TEST(TracerThreadTest, TraceesAreDetachedAfterTheDestructor) {
   _exit(EXIT_SUCCESS);
 }
 
-TEST(TracerProcessTest, OverdueTracerExitsOnlyWhileTheDaemonIsStopped) {
+void CheckOverdueTracer() {
   const SocketPair sockets = GetValue(CreateProcessSocketPair());
   const pid_t daemon_pid = fork();
   if (daemon_pid == 0) RunBlockedTracer(sockets.remote.Get());
@@ -62,6 +62,14 @@ TEST(TracerProcessTest, OverdueTracerExitsOnlyWhileTheDaemonIsStopped) {
   int wait_status = 0;
   EXPECT_EQ(waitpid(daemon_pid, &wait_status, 0), daemon_pid);
   EXPECT_EQ(WTERMSIG(wait_status), SIGABRT);
+}
+
+// In a new process: after the fork(2) of one that has threads of earlier tests, ThreadSanitizer
+// runs no handler of an asynchronous signal.
+TEST(TracerProcessTest, OverdueTracerExitsOnlyWhileTheDaemonIsStopped) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT((CheckOverdueTracer(), _exit(HasFailure() ? EXIT_FAILURE : EXIT_SUCCESS)),
+              testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
 }  // namespace
