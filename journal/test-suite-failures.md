@@ -28,3 +28,5 @@ The first version of that cleanup also ended a Slurm controller that one test ha
 GCC accepted two constructs that the sanitizers' Clang 14 does not: `std::ranges::search`, and an aggregate that is initialized with parentheses. Only the instrumented builds show such errors.
 
 The watchdog's unit test failed under ThreadSanitizer only after earlier tests had left the thread `ff-fanotify`, and passed 6 of 6 runs alone. It now runs in a new process, with the same assertions.
+
+The publication test's `detached-crash` case failed once. It waited until no temporary file was left, then listed them again, and found the staging directory of epoch 3, the live successor. The cause is from reading the test and the log; the race was not forced. The test now lists them again only after a timeout.

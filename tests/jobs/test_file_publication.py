@@ -77,9 +77,10 @@ class StoppedJob:
         while self.pidfds:
             assert select.select(self.pidfds[-1:], [], [], 120)[0], self.call
             os.close(self.pidfds.pop())
-        with contextlib.suppress(TimeoutError):
+        try:  # No second listing on success: a successor can stage its own files by then.
             wait_until(lambda: not list_temporary_files(self.sample))
-        assert not list_temporary_files(self.sample), self.call
+        except TimeoutError:
+            pytest.fail(f"{self.call}: {list_temporary_files(self.sample)} remain")
 
     def get_state(self):
         rows = self.site.list_jobs(self.sample)
