@@ -1,11 +1,11 @@
-# Map from executor thread deadlocks
+# Items could not use the executor whose thread had called `map`
 
 Found by a tester (a model), area `clients`.
 
-**Symptom.** A worker of a ThreadPoolExecutor calls Python's map, here through asyncio's run_in_executor, and the items use that executor. The calling thread is alive in the clone, so the executor is not reset, counts on its absent idle workers, and map raises EDEADLK.
+**Symptom.** A worker of a `ThreadPoolExecutor` calls Python's `map`, as through asyncio's `run_in_executor`, and the items submit to that executor. `map` raises `EDEADLK`.
 
-**Cause.** By reading, in `_absent_workers.py`.
+**Cause.** A clone resets an executor only if none of its threads is alive. The calling thread is alive, so the executor counted on its absent idle workers.
 
-**Open.** No fix has been attempted.
+**Fix.** The calling thread does not count, because it runs the items.
 
-**Test.** `tests/known_bugs/processes/map_from_executor_thread_deadlocks.sh`, an expected failure.
+**Test.** `test_items_use_the_executor_whose_thread_has_called_map`.

@@ -4,9 +4,13 @@ import ctypes
 import errno
 import gc
 import mmap
+import os
+import socket
+import stat
 import sys
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NoReturn
 
 from ._mappings import read_mappings
@@ -26,7 +30,9 @@ def forget_absent_workers(semaphores: list[range]) -> None:
     _abandon_imports()
     _detach_multiprocessing()
     _protect_semaphores(semaphores)
-    guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", _reset_executor)
+    reset_executor = partial(_reset_executor, threading.current_thread())
+    guard_method("concurrent.futures.thread", "ThreadPoolExecutor", "submit", reset_executor)
+    guard_method("asyncio.base_events", "BaseEventLoop", "run_forever", _reconnect_event_loop)
     guard_method("concurrent.futures.process", "ProcessPoolExecutor", "submit", _check_executor)
     guard_method("multiprocessing.pool", "Pool", "_check_running", _check_pool)
 
@@ -44,9 +50,27 @@ def guard_method(module: str, class_name: str, name: str, guard: Callable[[Any],
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
 
 
-def _reset_executor(executor: Any) -> None:
-    """Drops the parent's pending work, and lets new threads start."""
-    if executor._threads and not any(thread.is_alive() for thread in list(executor._threads)):
+def _reconnect_event_loop(loop: Any) -> None:
+    """Replaces the detached socket pair through which threads and signals wake the parent's loop."""
+    if getattr(loop, "_ssock", None) is None or loop.is_running():
+        return
+    if stat.S_ISSOCK(os.fstat(loop._ssock.fileno()).st_mode):
+        return
+    loop._remove_reader(loop._ssock.fileno())
+    for old_socket, new_socket in zip((loop._ssock, loop._csock), socket.socketpair()):
+        with new_socket:  # signal.set_wakeup_fd can have the old descriptor's number.
+            new_socket.setblocking(False)
+            os.dup2(new_socket.fileno(), old_socket.fileno(), inheritable=False)
+    loop._add_reader(loop._ssock.fileno(), loop._read_from_self)
+
+
+def _reset_executor(calling_thread: threading.Thread, executor: Any) -> None:
+    """Drops the parent's pending work, and lets new threads start.
+
+    `calling_thread` runs the items, so it takes no work even if it belongs to `executor`.
+    """
+    threads = list(executor._threads)
+    if threads and not any(thread.is_alive() for thread in threads if thread is not calling_thread):
         executor._work_queue = type(executor._work_queue)()
         executor._idle_semaphore = threading.Semaphore(0)
         executor._shutdown_lock = threading.Lock()

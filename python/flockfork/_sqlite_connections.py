@@ -4,6 +4,7 @@ A clone marks them as closed. It cannot call sqlite3_close, whose rollback or ch
 delete the parent's journal. See journal/sqlite-connections.md.
 """
 
+import contextlib
 import ctypes
 import functools
 import gc
@@ -19,6 +20,9 @@ from ._instance_search import get_loaded_types
 _SQLITE_NOTFOUND = 12
 _SQLITE_FCNTL_LOCKSTATE = 1
 _SQLITE_FCNTL_VFSNAME = 12
+# SQLITE_MUTEX_STATIC_MAIN, _MEM and _PRNG. They guard counters, a random generator and lists that
+# change by one store. The VFS's mutex guards records that an absent thread can leave incomplete.
+_RELEASABLE_MUTEX_IDS = (2, 3, 5)
 # The indices of xClose, xFileControl and xShmUnmap in sqlite3_io_methods, after iVersion at 0.
 _CLOSE_INDEX = 1
 _FILE_CONTROL_INDEX = 10
@@ -61,10 +65,27 @@ def _call_method(file_address: int, index: int, number: int = 0, pointer: object
     return int(_Method(address)(file_address, number, pointer))
 
 
+def _load_sqlite(module_name: str) -> ctypes.CDLL:
+    return ctypes.CDLL(getattr(sys.modules[module_name], "__file__", None))
+
+
+def _release_global_mutexes() -> None:
+    """A query of another thread takes them at each allocation, so a clone often inherits one."""
+    if len(sys._current_frames()) > 1:  # A fork hook has started a thread, which may be the owner.
+        return
+    for module_name in filter(sys.modules.get, ("_sqlite3", "apsw")):
+        with contextlib.suppress(AttributeError, OSError):  # The module hides SQLite's symbols.
+            sqlite = _load_sqlite(module_name)
+            sqlite.sqlite3_mutex_alloc.restype = ctypes.c_void_p
+            for mutex_id in _RELEASABLE_MUTEX_IDS:
+                mutex = ctypes.c_void_p(sqlite.sqlite3_mutex_alloc(mutex_id))
+                sqlite.sqlite3_mutex_try(mutex)
+                sqlite.sqlite3_mutex_leave(mutex)
+
+
 def _list_file_addresses(connection: Any) -> Iterator[int]:
     """Yields the sqlite3_file of each named database. Takes no mutex of `connection`."""
-    module = sys.modules["apsw" if _is_of_apsw(connection) else "_sqlite3"]
-    sqlite = ctypes.CDLL(getattr(module, "__file__", None))
+    sqlite = _load_sqlite("apsw" if _is_of_apsw(connection) else "_sqlite3")
     get_filename, get_file = sqlite.sqlite3_db_filename, sqlite.sqlite3_database_file_object
     get_filename.restype = get_file.restype = ctypes.c_void_p
     sqlite.sqlite3_db_name.restype = ctypes.c_char_p
@@ -120,6 +141,7 @@ class SqliteConnections:
 
     def detach_connections(self) -> None:
         """In a clone."""
+        _release_global_mutexes()
         for connection in filter(_is_open, self._connections):
             try:
                 if not (addresses := set(_list_file_addresses(connection))):

@@ -464,6 +464,32 @@ def test_inherited_executors_and_pools_do_not_hang(run_script):
     """)
 
 
+def test_items_use_the_executor_whose_thread_has_called_map(run_script):
+    run_script("""
+        from concurrent.futures import ThreadPoolExecutor
+        executor = ThreadPoolExecutor(4)
+        list(executor.map(lambda barrier: barrier.wait(), [threading.Barrier(4)] * 4))
+        sum_lengths = lambda reads: sum(executor.map(len, reads))
+        assert executor.submit(map_items, sum_lengths, [["ACGT", "AC"], ["A"]]).result() == [6, 1]
+    """)
+
+
+def test_thread_of_an_item_wakes_the_parents_idle_event_loop(run_script):
+    run_script("""
+        import asyncio
+        loop = asyncio.new_event_loop()
+        def run_item(number):
+            start_time = loop.time()
+            call = asyncio.to_thread(lambda: time.sleep(0.1) or number)
+            value = loop.run_until_complete(asyncio.wait_for(call, 30))
+            assert loop.time() < start_time + 30, "only the timeout has woken the loop"
+            return value
+        assert run_item(1) == 1
+        assert map_items(run_item, range(4)) == [0, 1, 2, 3]
+        assert run_item(2) == 2
+    """)
+
+
 def test_files_are_closed_everywhere_once_map_has_returned(run_script):
     run_script("""
         import fcntl, subprocess

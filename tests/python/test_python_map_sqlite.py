@@ -265,3 +265,26 @@ def test_items_leave_the_statements_of_apsw_intact(run_script):
         map_items(lambda _: database.close(), [0])
         assert os.path.exists("database-journal") and list(cursor) == [(2,)]
     """)
+
+
+@pytest.mark.parametrize("module", ["sqlite3", "apsw"])
+@pytest.mark.parametrize("mutex_id", [2, 3, 5], ids=["main", "memory", "generator"])
+def test_item_connects_although_another_thread_held_a_global_mutex(run_script, module, mutex_id):
+    run_script(f"""
+        import _sqlite3, ctypes, {module}
+        {module}.Connection(":memory:").close()
+        sqlite = ctypes.CDLL(_sqlite3.__file__)
+        sqlite.sqlite3_mutex_alloc.restype = ctypes.c_void_p
+        mutex = ctypes.c_void_p(sqlite.sqlite3_mutex_alloc({mutex_id}))
+        is_held = threading.Event()
+        def hold_mutex():  # As a query does for an instant.
+            sqlite.sqlite3_mutex_enter(mutex)
+            is_held.set()
+            time.sleep(600)
+        threading.Thread(target=hold_mutex, daemon=True).start()
+        is_held.wait()
+        def select_value(value):
+            return list({module}.Connection(":memory:").execute("select ?, random()", [value]))[0][0]
+        assert map_items(select_value, [7]) == [7]
+        os._exit(0)
+    """)
