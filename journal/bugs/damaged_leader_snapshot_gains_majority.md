@@ -12,10 +12,13 @@ looking at checksums.
 it ran. So a member without a majority, whose record has the right checksum where another's has not, writes it again by
 compare-and-swap instead of stopping. That heals all members.
 
-**Attempts.** Stopping the damaged members was rejected, because two of three would take the quorum with them.
+That left keys, and values without a checksum. So the monitor now looks for a snapshot beyond the end of its member's log. It then stops
+etcd with SIGSTOP, which keeps it out of every majority, and makes the same comparison. If the others differ, it discards the copy.
 
-**Cost.** A lagging member starts after one comparison of all keys. Damage to a key, or to a value without a checksum, can still
-spread through a member that was cut off while it ran.
+**Attempts.** Restarting a member that is cut off, which the README advised, does not help by reading: a member with a current log starts at once if it finds no leader. Stopping the damaged members was rejected, because two of three would take the quorum with them.
 
-**Test.** `test_lagging_member_takes_no_snapshot_of_a_damaged_leader` and
+**Cost.** A lagging member starts after one comparison of all keys, and one that receives a snapshot pauses for one. If the follower is the damaged one, and no checksum tells,
+the operator must now restore the cluster. The copy is kept if the comparison cannot finish, since the quorum then needs that member; that can extend an outage by the three timeouts of 3 s.
+
+**Test.** `test_lagging_member_takes_no_snapshot_of_a_damaged_leader`, `test_running_member_keeps_only_the_snapshot_of_an_intact_leader` and
 `test_member_without_a_majority_restores_a_record_that_its_checksum_proves`.

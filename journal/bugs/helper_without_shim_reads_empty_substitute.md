@@ -17,4 +17,4 @@ Found by a tester (a model).
 
 **Cost.** The helper's error no longer fails the job by itself: the script has to check it. In a statically linked shell, `test -f {}` is false.
 
-**Test.** `test_inline_system_call_cannot_open_the_input`, `test_program_without_shim_cannot_read_only_the_first_lane`.
+**Test.** `test_inline_system_call_cannot_open_the_input`, `test_program_that_would_read_only_the_first_lane_is_refused`.

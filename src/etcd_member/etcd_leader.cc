@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "etcd_member/corruption_check.h"
 #include "etcd_member/member_https.h"
 
 namespace flockfork {
@@ -84,6 +85,16 @@ absl::StatusOr<bool> EtcdLeader::CanContinueLog(const LogState& log) const {
 
 bool EtcdLeader::MaySendSnapshot(const LogState& log) const {
   return raft_status_.at("commit").get<uint64_t>() > log.last_entry.index + kMaxLogLagEntryCount;
+}
+
+absl::Status EtcdLeader::CheckIsIntact() const {
+  if (cluster_.members.size() <= 2) return absl::OkStatus();
+  absl::Status status = CheckMajorityAgrees(cluster_, member_);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  return absl::FailedPreconditionError(
+      absl::StrCat(status.message(),
+                   "; unless a majority replaces one of them, restore the whole cluster from "
+                   "the intact one or from a backup"));
 }
 
 absl::StatusOr<bool> EtcdLeader::HasRemovedMember(const LogState& log) const {

@@ -17,8 +17,6 @@ class EtcdLeader {
  public:
   static std::optional<EtcdLeader> FindLeader(const EtcdCluster& cluster);
 
-  const EtcdMember& GetMember() const { return member_; }
-
   // Commits an entry while this member is stopped. A majority without this member then has every
   // committed entry, so that no vote or acknowledgement that it has forgotten matters any more.
   absl::Status CommitBarrier() const;
@@ -27,6 +25,9 @@ class EtcdLeader {
   absl::StatusOr<bool> CanContinueLog(const LogState& log) const;
   // Returns whether the leader may have to send its database, because `log` lacks many entries.
   bool MaySendSnapshot(const LogState& log) const;
+  // Fails if the leader's data differs from that of the other members, not counting this one. A
+  // copy of a damaged leader's database would give the damage a majority.
+  absl::Status CheckIsIntact() const;
   // Returns whether the cluster lists neither the ID of `log` nor this member's address, although
   // `log` is of this cluster or RecordMembership has run for that address.
   absl::StatusOr<bool> HasRemovedMember(const LogState& log) const;

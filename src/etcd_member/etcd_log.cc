@@ -147,7 +147,10 @@ bool EtcdLog::ReadRecord(std::istream& segment) {
   has_gap_ |= record.type() == Record::CHECKSUM && checksum_ != 0 && record.checksum() != checksum_;
   checksum_ = record.checksum();
   offset_ += kHeaderBytes + bytes.size();
+  const uint64_t previous_index = state_.last_entry.index;
   ApplyRecord(record, state_);
+  received_snapshot_count_ +=
+      record.type() == Record::SNAPSHOT && state_.last_entry.index > previous_index;
   return true;
 }
 

@@ -38,6 +38,8 @@ class EtcdLog {
 
   // Reads up to the first incomplete or corrupt record.
   const LogState& ReadNewRecords();
+  // Counts the snapshots that were beyond the log's end, and so are not the member's own.
+  int GetReceivedSnapshotCount() const { return received_snapshot_count_; }
 
   // Reads all segments. Returns false if etcd would refuse them: it repairs only a torn write at
   // the end of the last one.
@@ -60,6 +62,7 @@ class EtcdLog {
   uint32_t checksum_ = 0;
   bool has_gap_ = false;  // A segment does not continue the records that were read before it.
   LogState state_;
+  int received_snapshot_count_ = 0;
 };
 
 }  // namespace flockfork

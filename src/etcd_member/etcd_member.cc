@@ -8,7 +8,6 @@
 
 #include "base/subprocess.h"
 #include "base/text_file.h"
-#include "etcd_member/corruption_check.h"
 #include "etcd_member/etcd_leader.h"
 #include "etcd_member/etcd_snapshot.h"
 #include "etcd_member/member_reporter.h"
@@ -127,7 +126,7 @@ class MemberLauncher {
     // Some damage shows only when etcd loads the data.
     can_continue &= files_.ReadFailedStartCount() < kMaxFailedStartCount;
     if (can_continue && leader.MaySendSnapshot(report_.log)) {
-      FF_RETURN_IF_ERROR(CheckLeaderIsIntact(leader));
+      FF_RETURN_IF_ERROR(leader.CheckIsIntact());
     }
     if (can_continue && report_.is_current) return StartPlan{};
     FF_RETURN_IF_ERROR(leader.CommitBarrier());
@@ -144,22 +143,11 @@ class MemberLauncher {
           "it again with `etcdctl member add %s --peer-urls %s`",
           self.GetName(), self.GetPeerUrl()));
     }
-    FF_RETURN_IF_ERROR(CheckLeaderIsIntact(leader));
+    FF_RETURN_IF_ERROR(leader.CheckIsIntact());
     files_.DiscardData();
     spdlog::warn("asking the other members to replace this one");
     FF_ASSIGN_OR_RETURN(const std::string members, leader.ReplaceMember(initial_log_->member_id));
     return StartPlan{.arguments = {kExistingClusterOption, "--initial-cluster=" + members}};
-  }
-
-  // A copy of a damaged leader's database would give the damage a majority.
-  absl::Status CheckLeaderIsIntact(const EtcdLeader& leader) const {
-    if (cluster_.members.size() <= 2) return absl::OkStatus();
-    absl::Status status = CheckMajorityAgrees(cluster_, leader.GetMember());
-    if (!absl::IsFailedPrecondition(status)) return status;
-    return absl::FailedPreconditionError(
-        absl::StrCat(status.message(),
-                     "; unless a majority replaces one of them, restore the whole cluster from "
-                     "the intact one or from a backup"));
   }
 
   // Returns the entry from which this member's log is current.

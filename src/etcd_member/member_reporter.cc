@@ -63,6 +63,19 @@ void WaitForDeletedDatabase(pid_t etcd_pid) {
   }
 }
 
+// Returns an error if the other members show that the leader's snapshot may have been damaged.
+// etcd stays stopped after an error. Meanwhile it must not help to outvote an intact member.
+absl::Status CheckReceivedSnapshot(const EtcdCluster& cluster, int etcd_pidfd) {
+  if (cluster.members.size() <= 2) return absl::OkStatus();
+  syscall(SYS_pidfd_send_signal, etcd_pidfd, SIGSTOP, nullptr, 0);
+  if (const auto leader = EtcdLeader::FindLeader(cluster)) {
+    absl::Status status = leader->CheckIsIntact();
+    if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return status;
+  }
+  syscall(SYS_pidfd_send_signal, etcd_pidfd, SIGCONT, nullptr, 0);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status MemberReporter::StartServer() {
@@ -130,7 +143,7 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
     spdlog::error("{}; stopping etcd", std::string(status.message()));
     _exit(EXIT_FAILURE);
   }
-  const auto stop_damaged_member = [&](const char* damage) {
+  const auto stop_damaged_member = [&](const std::string& damage) {
     spdlog::error("this member's database {}; its next start replaces it", damage);
     WriteTextFile(files_.GetCorruptionMarkerPath(), "").IgnoreError();
     KillProcess(etcd_pidfd.Get());
@@ -153,6 +166,8 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
   EtcdLog log(files_.GetMemberDirectory());
   UniqueFd log_directory;
   LogState recorded_log;
+  log.ReadNewRecords();
+  int checked_snapshot_count = log.GetReceivedSnapshotCount();
   for (bool has_etcd_exited = false; !has_etcd_exited;) {
     PublishReport(report);
     if (!log_directory.IsValid()) {
@@ -167,6 +182,12 @@ absl::Status MemberReporter::StartLogMonitor(MemberReport report, LogPosition re
       break;
     }
     report.log = log.ReadNewRecords();
+    if (const int count = log.GetReceivedSnapshotCount();
+        std::exchange(checked_snapshot_count, count) != count && !has_etcd_exited) {
+      if (const auto status = CheckReceivedSnapshot(cluster_, etcd_pidfd.Get()); !status.ok()) {
+        stop_damaged_member(absl::StrCat("is a copy of the leader's, but ", status.message()));
+      }
+    }
     if (report.log == recorded_log || report.log.last_entry < required_entry) continue;
     // etcd makes its entries durable before it writes further ones.
     const absl::Status status = files_.RecordCurrentLog({report.log, recorded_log.last_entry});

@@ -56,6 +56,30 @@ def test_lagging_member_takes_no_snapshot_of_a_damaged_leader(create_pool, tmp_p
     assert "applying snapshot" not in pool.read_daemon_log(lagging)
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_running_member_keeps_only_the_snapshot_of_an_intact_leader(
+    create_pool, tmp_path, is_damaged
+):
+    pool = create_pool(1)
+    leader, intact, lagging = sorted(STORES, key=lambda store: is_follower(pool, store))
+    pool.run_etcdctl(leader, "put", "key", "confirmed")
+    pool.inject_fault(lagging, "isolate")
+    append_log_entries(pool, leader, tmp_path)
+    if is_damaged:
+        corrupt_database(pool, leader, b"confirmed")  # No checksum tells which member is right.
+    pool.inject_fault(lagging, "heal")
+    wait_until(lambda: "applying snapshot" in pool.read_daemon_log(lagging))
+    if is_damaged:
+        wait_until(lambda: not all(map(pool.get_daemon_pid, STORES)))
+        assert "have different data" in pool.read_daemon_log(lagging)
+        start_waiting_stores(pool, [lagging], "have different data").kill()
+    else:
+        pool.run_etcdctl(leader, "put", "later", "value")
+        wait_until(lambda: read_value(pool, lagging, "later"))
+        assert read_key(pool, lagging) == "confirmed"
+    assert read_key(pool, intact) == "confirmed"
+
+
 @pytest.mark.parametrize("damaged_member_count", [1, 2])
 def test_member_without_a_majority_restores_a_record_that_its_checksum_proves(
     create_pool, damaged_member_count
