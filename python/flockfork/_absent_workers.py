@@ -51,7 +51,7 @@ def guard_method(module: str, class_name: str, name: str, guard: Callable[[Any],
 
 
 def _reconnect_event_loop(loop: Any) -> None:
-    """Replaces the detached socket pair through which threads and signals wake the parent's loop."""
+    """Replaces the detached socket pair through which threads and signals wake `loop`."""
     if getattr(loop, "_ssock", None) is None or loop.is_running():
         return
     if stat.S_ISSOCK(os.fstat(loop._ssock.fileno()).st_mode):

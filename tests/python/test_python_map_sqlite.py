@@ -284,7 +284,8 @@ def test_item_connects_although_another_thread_held_a_global_mutex(run_script, m
         threading.Thread(target=hold_mutex, daemon=True).start()
         is_held.wait()
         def select_value(value):
-            return list({module}.Connection(":memory:").execute("select ?, random()", [value]))[0][0]
+            connection = {module}.Connection(":memory:")
+            return connection.execute("select ?, random()", [value]).fetchone()[0]
         assert map_items(select_value, [7]) == [7]
         os._exit(0)
     """)
