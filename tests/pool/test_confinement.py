@@ -316,6 +316,26 @@ def test_clone_does_not_start_after_a_hidden_directory_has_moved(site, create_po
     assert "old has been renamed or removed" in result.stderr + pool.read_daemon_log("host0")
 
 
+MOUNT_PROGRAM = """
+import flockfork, subprocess
+def try_mounts():
+    commands = ["unshare -Urpfm mount -nt proc x /data", "unshare -Urnm mount -nt sysfs x /data"]
+    return " ".join(str(subprocess.run(text.split()).returncode == 0) for text in commands)
+with flockfork.fork(1, timeout=60, max_attempts=1) as cluster:
+    if cluster.is_clone:
+        cluster.commit_result(try_mounts().encode())
+print(try_mounts(), cluster.read_result(1).decode(), sep="\\n")
+"""
+
+
+@pytest.mark.parametrize("has_mask", [False, True])
+def test_clone_mounts_only_the_kernel_file_systems_that_its_parent_can(site, has_mask):
+    options = ["--ro-bind", "file", "/proc/version"] * has_mask
+    command = [*site.format_bubblewrap(*options), sys.executable, "-c", MOUNT_PROGRAM]
+    result = site.run_command("run", "--", *command)
+    assert result.stdout.splitlines() == [f"{not has_mask} False"] * 2
+
+
 def test_init_process_shows_no_interface_of_the_host(shared_pool):
     script = """
 import flockfork

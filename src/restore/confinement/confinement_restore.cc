@@ -124,6 +124,9 @@ absl::Status ConfinementRestorer::EnterConfinement(TimePoint deadline) {
     FF_RETURN_IF_ERROR(fd_table_.AddCallOnFile("setns", SYS_setns, network_namespace.Get()));
   }
   if (root_.worker != nullptr) {
+    if (descriptor_.confinement().has_own_mounts()) {
+      root_.worker->PostCall([root = root_.fd] { return DetachHostMounts(root->Get()); });
+    }
     // The directory is mounted on top of the namespace's root, so ".." cannot leave it.
     FF_ASSIGN_OR_RETURN(const UniqueFd root, wait_for_fd(root_));
     FF_RETURN_IF_ERROR(fd_table_.AddCallOnFile("fchdir", SYS_fchdir, root.Get()));

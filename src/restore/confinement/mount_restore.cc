@@ -1,6 +1,8 @@
 #include "restore/confinement/mount_restore.h"
 
+#include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "process/file_credentials.h"
 #include "process/mount_table.h"
@@ -40,6 +42,14 @@ bool IsDirectory(int fd) {
   struct statx status {};
   return statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
          S_ISDIR(status.stx_mode);
+}
+
+absl::StatusOr<uint64_t> ReadMountIdOfPath(const char* path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0) {
+    return MakeErrnoError("statx(%s) failed", path);
+  }
+  return status.stx_mnt_id;
 }
 
 class MountRestorer {
@@ -314,6 +324,24 @@ absl::StatusOr<UniqueFd> RestoreMounts(const MountRequest& request) {
                       OpenWithoutLinks(thread_directory.Get(), "mountinfo", O_RDONLY));
   FF_ASSIGN_OR_RETURN(MountTable host_mounts, ReadMountTable(mountinfo.Get()));
   return MountRestorer(request, std::move(host_mounts)).BuildRoot();
+}
+
+absl::Status DetachHostMounts(int root_fd) {
+  if (fchdir(root_fd) != 0) return MakeErrnoError("fchdir to the clone's root directory failed");
+  FF_ASSIGN_OR_RETURN(const uint64_t root_mount_id, ReadMountIdOfPath("."));
+  if (syscall(SYS_pivot_root, ".", ".") != 0) {
+    if (errno != EINVAL) return MakeErrnoError("pivot_root to the clone's root directory failed");
+    // The host runs on its initial rootfs, which cannot be unmounted.
+    while (umount2("/proc", MNT_DETACH) == 0 || umount2("/sys", MNT_DETACH) == 0) {
+    }
+    return absl::OkStatus();
+  }
+  // The old root and the mounts on top of it now cover the new one. ".." leads to the topmost.
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const uint64_t top_mount_id, ReadMountIdOfPath(".."));
+    if (top_mount_id == root_mount_id) return absl::OkStatus();
+    if (umount2(".", MNT_DETACH) != 0) return MakeErrnoError("detaching the host's mounts failed");
+  }
 }
 
 }  // namespace flockfork

@@ -25,4 +25,9 @@ struct MountRequest {
 // file system.
 absl::StatusOr<UniqueFd> RestoreMounts(const MountRequest& request);
 
+// Removes every mount outside the tree of `root_fd` from the namespace, in which the kernel would
+// let the clone mount a procfs or sysfs without masks as long as one exists anywhere. Runs on the
+// thread that has called RestoreMounts.
+absl::Status DetachHostMounts(int root_fd);
+
 }  // namespace flockfork
