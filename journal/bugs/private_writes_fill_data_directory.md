@@ -1,11 +1,27 @@
-# Private writes fill data directory
+# One user's private writes failed other users' clones
 
 Found by a tester (a model), area `limits`.
 
-**Symptom.** One unprivileged user's clone writes a scratch file on a served path until the disk of data_directory is full, through min_free_disk_mib. Another user's clone on that host, which has written 5 bytes, then fails.
+**Symptom.** A clone wrote a scratch file on a served path until the disk of `data_directory` was full. Another user's clone, which had written 5 bytes, failed.
 
-**Cause.** By reading, in `files/view/private_layers.cc`.
+**Cause.** Nothing limited private writes, and a full disk fails every attempt that has written, because the daemon cannot tell whose write got `ENOSPC`.
 
-**Open.** No fix has been attempted.
+**Fix.** While a host has processes of several parents, `DiskGuard` samples the free space every 10 ms. Shortly before the disk would count as full, it measures
+each process's layers and unlinked open files, and kills the largest process of the largest user. A lone parent keeps the whole disk, as before.
 
-**Test.** `tests/known_bugs/processes/private_writes_fill_data_directory.sh`, an expected failure.
+| Option | Outcome |
+|---|---|
+| A project quota for each layer | Rejected: it needs XFS or ext4 with a mount option that the operator must set |
+| A loop device for each process | Rejected: a `mkfs` for every task, and a sparse image still overfills the disk |
+| Excuse attempts whose files have not changed while the disk was full | Rejected: a failed `creat` leaves no trace, and a busy clone would still fail |
+| Kill the largest writer | Chosen |
+
+**The first build still failed.** The killed clone's archive stopped at `min_free_disk_mib`, but `archive_write_free` then padded the incomplete entry with zeros
+until the disk was full. That happened after any clone whose files exceeded the free space. All of the archive's writes now pass the check.
+
+**Cost.** Beside another parent's clones, a writer fails 64 MiB earlier than before, and by what it writes in 80 ms.
+
+**Open.** This samples. A single large `fallocate`, a disk without free inodes, or a stall of the daemon's thread can still fill the disk first. The other attempts then
+restart, as before. That is by reading: on the local pool's tmpfs, an allocation is no faster than a write.
+
+**Test.** `test_writer_that_fills_the_disk_fails_no_other_clone`, with a named and an unlinked file. Both failed on the old code.

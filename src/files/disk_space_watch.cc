@@ -24,9 +24,7 @@ constexpr Duration kSampleInterval = 10ms;
 std::atomic<uint64_t> full_disk_count = 0;
 
 bool IsFull(const struct statvfs& space) {
-  const uint64_t margin_bytes =
-      std::min(kMarginBytes, space.f_blocks * space.f_frsize / kMaxMarginDivisor);
-  return space.f_bavail * space.f_frsize < margin_bytes ||
+  return space.f_bavail * space.f_frsize < GetFullDiskMargin(space) ||
          (space.f_files != 0 && space.f_favail == 0);
 }
 
@@ -60,6 +58,10 @@ class DiskSampler {
 };
 
 }  // namespace
+
+uint64_t GetFullDiskMargin(const struct statvfs& space) {
+  return std::min(kMarginBytes, space.f_blocks * space.f_frsize / kMaxMarginDivisor);
+}
 
 uint64_t GetFullDiskCount() { return full_disk_count; }
 

@@ -1,11 +1,16 @@
 // Counts the times at which a disk was found so full that a write could get ENOSPC. Thread-safe.
 #pragma once
 
+#include <sys/statvfs.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 
 namespace flockfork {
+
+// A disk with fewer free bytes counts as full.
+uint64_t GetFullDiskMargin(const struct statvfs& space);
 
 uint64_t GetFullDiskCount();
 

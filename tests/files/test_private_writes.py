@@ -106,3 +106,24 @@ def test_write_to_a_shared_mount_of_an_unknown_type_fails_the_clone(run_pool, en
             assert fork.evaluate("os.system('mkdir ../work/new; touch ../work/new/part')") == 0
             reason = fork.evaluate(ending)["failure"]
             assert f"{view.shared_directory}/new/part, which would not arrive" in reason
+
+
+WRITER_SETUP = """
+import time
+def write_until_full(file):
+    while True:
+        file.write(bytes(1 << 20))
+        time.sleep(0.02)
+"""
+
+
+@pytest.mark.parametrize("file", ["open('large', 'wb')", "tempfile.TemporaryFile(dir='.')"])
+def test_writer_that_fills_the_disk_fails_no_other_clone(run_pool, file):
+    with run_view_pool(run_pool, 2, disk_mib=300) as view, view.start_fork() as small_writer:
+        view.run_script("chmod 1777 .")
+        assert small_writer.evaluate("Path('small').write_text('small')") == 5
+        with view.start_fork(setup=WRITER_SETUP, prefix=AS_USER) as large_writer:
+            assert "has written the most" in str(large_writer.evaluate(f"write_until_full({file})"))
+        small_writer.evaluate("cluster.commit_result(b'result')")
+        member = small_writer.inspect_fork()["members"][-1]
+        assert member["state"] == "succeeded", member["failure_reason"]

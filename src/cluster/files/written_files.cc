@@ -25,7 +25,10 @@ class ArchiveWriter {
     if (!file_.has_value()) {
       FF_ASSIGN_OR_RETURN(file_, directory_.CreateFile());
       archive_write_set_format_gnutar(archive_.get());
-      FF_RETURN_IF_ERROR(CheckResult(archive_write_open_fd(archive_.get(), file_->GetFd())));
+      archive_write_set_bytes_per_block(archive_.get(), kArchiveBufferBytes);
+      archive_write_set_bytes_in_last_block(archive_.get(), 1);
+      FF_RETURN_IF_ERROR(
+          CheckResult(archive_write_open(archive_.get(), this, nullptr, WriteBlock, nullptr)));
     }
     const bool is_link = S_ISLNK(entry.status.st_mode);
     FF_ASSIGN_OR_RETURN(const UniqueFd source,
@@ -48,8 +51,19 @@ class ArchiveWriter {
   }
 
  private:
+  // Also gets the zeros with which archive_write_free pads an incomplete entry.
+  static la_ssize_t WriteBlock(archive* /*archive*/, void* context, const void* data,
+                               size_t size_bytes) {
+    auto& writer = *static_cast<ArchiveWriter*>(context);
+    if (!writer.write_status_.ok()) return -1;
+    writer.write_status_ = writer.directory_.WriteWithinLimit(size_bytes, [&] {
+      return WriteFully(writer.file_->GetFd(), {static_cast<const std::byte*>(data), size_bytes});
+    });
+    return writer.write_status_.ok() ? static_cast<la_ssize_t>(size_bytes) : -1;
+  }
+
   absl::Status CheckResult(int64_t result) const {
-    if (result >= ARCHIVE_WARN) return absl::OkStatus();
+    if (!write_status_.ok() || result >= ARCHIVE_WARN) return write_status_;
     return absl::ErrnoToStatus(archive_errno(archive_.get()), archive_error_string(archive_.get()));
   }
 
@@ -57,15 +71,15 @@ class ArchiveWriter {
     std::vector<std::byte> buffer(std::min(size_bytes, kArchiveBufferBytes));
     for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
       FF_ASSIGN_OR_RETURN(const size_t read_bytes, ReadFullyAt(fd, offset, buffer));
-      FF_RETURN_IF_ERROR(directory_.WriteWithinLimit(read_bytes, [&] {
-        return CheckResult(archive_write_data(archive_.get(), buffer.data(), read_bytes));
-      }));
+      FF_RETURN_IF_ERROR(
+          CheckResult(archive_write_data(archive_.get(), buffer.data(), read_bytes)));
     }
     return absl::OkStatus();
   }
 
   const DataDirectory& directory_;
   std::optional<TemporaryFile> file_;
+  absl::Status write_status_;
   const std::unique_ptr<archive, decltype(&archive_write_free)> archive_{archive_write_new(),
                                                                          archive_write_free};
 };

@@ -158,11 +158,19 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   FF_ASSIGN_OR_RETURN(min_accept_time_, FlushAcceptQueue(options.socket_path, options.deadline));
   pid_namespace_inode_ = namespaces.front();
   if (image_->files != nullptr) {
-    view_registration_ = image_->files->GetView().GetUsers().AddUser(
+    FileView& file_view = image_->files->GetView();
+    view_registration_ = file_view.GetUsers().AddUser(
         namespaces.front(), [this, on_read_failure](const absl::Status& error) {
           on_read_failure(error);
           process_->KillAndWaitForSignals();
         });
+    disk_guard_registration_ = file_view.GetDiskGuard().AddWriter({
+        .uid = image_->descriptor.uid(),
+        .parent = &file_view,
+        .view = view_.get(),
+        .list_processes = std::bind_front(ListProcessTree, process_->GetNamespace().GetInitPid()),
+        .kill_processes = on_read_failure,
+    });
   }
   // Without resume pages, the process's report has already shown that pages arrive.
   return resume_pages.empty() ? absl::OkStatus() : WaitForServer(options.deadline);

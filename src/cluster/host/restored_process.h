@@ -107,6 +107,7 @@ class RestoredProcess {
   const std::unique_ptr<CloneProcess> process_;
   std::unique_ptr<CloneMemory> memory_;
   std::shared_ptr<void> view_registration_;
+  std::shared_ptr<void> disk_guard_registration_;
 };
 
 }  // namespace flockfork

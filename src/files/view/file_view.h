@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "files/file_client.h"
+#include "files/view/disk_guard.h"
 #include "files/view/process_view.h"
 #include "files/view/read_history.h"
 #include "files/view/view_users.h"
@@ -19,6 +20,7 @@ struct ViewHost {
   std::vector<std::string> scratch_paths;
   bool serves_all_mounts = false;
   std::unique_ptr<ReadHistory> read_history = std::make_unique<ReadHistory>();
+  std::unique_ptr<DiskGuard> disk_guard = std::make_unique<DiskGuard>(layer_directory);
 };
 
 // Makes every host serve the local mounts that this host does not share. The host on which a stored
@@ -40,6 +42,7 @@ class FileView {
                                                               bool has_private_writes,
                                                               TimePoint deadline);
   ViewUsers& GetUsers() { return users_; }
+  DiskGuard& GetDiskGuard() { return *host_.disk_guard; }
 
  private:
   ViewPolicy CreatePolicy() const;

@@ -92,6 +92,14 @@ absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::
   return overlay;
 }
 
+bool PrivateLayers::IsOnDisk() const {
+  struct stat directory {};
+  struct stat upper {};
+  return !layers_.empty() && stat(directory_.c_str(), &directory) == 0 &&
+         fstat(layers_.front().upper_directory.Get(), &upper) == 0 &&
+         upper.st_dev == directory.st_dev;
+}
+
 const PrivateLayers::Layer* PrivateLayers::FindLayer(const std::string& view_path,
                                                      bool is_served) const {
   const auto layer = std::ranges::find_if(layers_, [&](const Layer& candidate) {

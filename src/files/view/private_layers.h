@@ -45,6 +45,9 @@ class PrivateLayers {
   absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& view_path,
                                         bool is_served);
 
+  // False if there are no layers, or if they are in memory.
+  bool IsOnDisk() const;
+
   // Returns null if no call of MountOverlay has had these arguments.
   const Layer* FindLayer(const std::string& view_path, bool is_served) const;
 
