@@ -20,6 +20,6 @@ commit, and asking the queue's host would add a call to every start. So a queue'
 its owner's container, and a fork belongs to that container too.
 
 **Cost.** A workflow must run `wait` and `results` outside its containers, or in the one that forked. In a container without a PID namespace, a
-process whose ancestor has exited counts as another container. A container can still list and use its user's resident parents.
+process whose ancestor has exited counts as another container. The use of parents outside, and with it the hash, was [removed later](container_uses_parents_outside.md).
 
 **Tests.** `test_container_reaches_only_its_own_forks` and `test_container_reaches_its_job_of_a_resident_parent_outside`.

@@ -142,6 +142,7 @@ absl::Status AdminSession::RunOperation() {
       if (request_.is_new_parent()) {
         FF_RETURN_IF_ERROR(CheckAcceptsNewParent(context_.etcd, context_.GetHostName()));
       }
+      request_.mutable_parent()->mutable_record()->set_container_id(container_id_);
       return RunParentSession(context_, connection_fd_, peer_, request_.parent());
     case Request::LIST_PARENTS:
       return SendParents();
@@ -298,7 +299,8 @@ absl::Status AdminSession::SendLog() {
 }
 
 absl::Status AdminSession::SendParents() const {
-  FF_ASSIGN_OR_RETURN(const auto parents, ParentDirectory(context_).ListParents(peer_));
+  FF_ASSIGN_OR_RETURN(const auto parents,
+                      ParentDirectory(context_, container_id_).ListParents(peer_));
   proto::AdminResponse response;
   response.mutable_parents()->Assign(parents.begin(), parents.end());
   return SendFrame(connection_fd_, response);
@@ -308,9 +310,9 @@ absl::Status AdminSession::CallParent() const {
   proto::AdminResponse response;
   // The empty responses also keep the client from timing out.
   const auto is_canceled = [&] { return !SendFrame(connection_fd_, response).ok(); };
-  FF_ASSIGN_OR_RETURN(*response.mutable_data(),
-                      ParentDirectory(context_).CallParent(peer_.uid, request_.parent_name(),
-                                                           request_.payload(), is_canceled));
+  FF_ASSIGN_OR_RETURN(*response.mutable_data(), ParentDirectory(context_, container_id_)
+                                                    .CallParent(peer_.uid, request_.parent_name(),
+                                                                request_.payload(), is_canceled));
   return SendFrame(connection_fd_, response);
 }
 

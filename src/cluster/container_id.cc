@@ -1,13 +1,10 @@
 #include "cluster/container_id.h"
 
 #include <fcntl.h>
-#include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include <array>
-#include <cstring>
 
-#include "base/random.h"
 #include "cluster/guest_process.h"
 #include "cluster/host/fork_table.h"
 #include "system/procfs.h"
@@ -70,15 +67,6 @@ absl::StatusOr<GuestProcess> OpenParentProcess(const GuestProcess& child) {
   return parent;
 }
 
-uint64_t MakeTaskQueueId(uint32_t nonce, const std::string& container_id) {
-  const std::string text = absl::StrCat(nonce, "/", container_id);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  uint32_t hash = 0;
-  std::memcpy(&hash, digest.data(), sizeof hash);
-  return uint64_t{hash} << 32 | nonce;
-}
-
 }  // namespace
 
 absl::StatusOr<std::string> ReadContainerId(const ForkTable& table, const GuestProcess& process) {
@@ -111,16 +99,6 @@ absl::StatusOr<std::string> ReadPeerContainerId(const ForkTable& table, int sock
   if (peer.pid == 0) return "";
   FF_ASSIGN_OR_RETURN(const GuestProcess process, GuestProcess::OpenPeer(socket_fd, peer));
   return ReadContainerId(table, process);
-}
-
-uint64_t GenerateTaskQueueId(const std::string& container_id) {
-  if (container_id.empty()) return GenerateRandom<uint64_t>() | 1;
-  return MakeTaskQueueId(GenerateRandom<uint32_t>() | 1, container_id);
-}
-
-bool IsTaskQueueOfContainer(uint64_t queue_id, const std::string& container_id) {
-  return queue_id != 0 &&
-         queue_id == MakeTaskQueueId(static_cast<uint32_t>(queue_id), container_id);
 }
 
 }  // namespace flockfork

@@ -1,9 +1,8 @@
-// A caller in a container reaches only the forks that this container has made or submitted.
+// A caller in a container reaches only the forks and resident parents that it has started.
 #pragma once
 
 #include <absl/status/statusor.h>
 
-#include <cstdint>
 #include <string>
 
 namespace flockfork {
@@ -21,16 +20,10 @@ absl::StatusOr<std::string> ReadContainerId(const ForkTable& table, const GuestP
 absl::StatusOr<std::string> ReadPeerContainerId(const ForkTable& table, int socket_fd,
                                                 const PeerIdentity& peer);
 
-// The ID of a standalone task queue is not 0, and has a hash of its owner's container ID. That
-// gives the owner access to the fork that a resident parent makes for the queue.
-uint64_t GenerateTaskQueueId(const std::string& container_id);
-bool IsTaskQueueOfContainer(uint64_t queue_id, const std::string& container_id);
-
-// `fork` is a ForkRecord or a ForkSummary.
-template <typename Fork>
-bool IsVisibleInContainer(const Fork& fork, const std::string& container_id) {
-  return container_id.empty() || fork.container_id() == container_id ||
-         IsTaskQueueOfContainer(fork.task_queue_id(), container_id);
+// `record` is a ForkRecord, a ForkSummary or a ParentRecord.
+template <typename Record>
+bool IsVisibleInContainer(const Record& record, const std::string& container_id) {
+  return container_id.empty() || record.container_id() == container_id;
 }
 
 }  // namespace flockfork

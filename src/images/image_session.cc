@@ -101,6 +101,7 @@ class ImageSession {
     record.set_name(call_.name());
     *record.mutable_host() = context_.this_host;
     record.set_image_id(image_id);
+    record.set_container_id(caller_.container_id);
     while (true) {
       FF_ASSIGN_OR_RETURN(const ParentCatalog::Entry previous, ReadName());
       if (previous.record.image_id() == image_id) return absl::OkStatus();
@@ -139,6 +140,7 @@ class ImageSession {
     while (call_.image_id().empty() && absl::IsNotFound(status)) {
       FF_ASSIGN_OR_RETURN(const ParentCatalog::Entry entry, ReadName());
       if (!IsDetached(entry.record)) return absl::OkStatus();
+      FF_RETURN_IF_ERROR(CheckParentIsVisible(entry.record, caller_.container_id));
       if (std::exchange(image_id, entry.record.image_id()) == entry.record.image_id()) break;
       status = pin_.PinImage(image_id, caller_.uid);
     }

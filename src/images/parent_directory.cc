@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "client/parent_limits.h"
+#include "cluster/container_id.h"
 #include "images/image_session.h"
 #include "proto/parents.grpc.pb.h"
 #include "rpc/status.h"
@@ -63,6 +64,15 @@ absl::Status MakeParentNotFoundError(uid_t owner_uid, const std::string& name) {
       owner_uid, name));
 }
 
+absl::Status CheckParentIsVisible(const proto::ParentRecord& record,
+                                  const std::string& container_id) {
+  if (IsVisibleInContainer(record, container_id)) return absl::OkStatus();
+  return absl::PermissionDeniedError(absl::StrFormat(
+      "permission denied: a container can use only its own resident parents, and \"%s\" is not "
+      "one of them; run `flockfork map --parent` outside the container",
+      record.name()));
+}
+
 absl::Status ParentDirectory::ClaimName(const proto::ParentRecord& record) {
   const TimePoint deadline = Clock::now() + kUnreachableHostTimeout;
   while (true) {
@@ -101,8 +111,9 @@ absl::StatusOr<std::vector<proto::ParentStatus>> ParentDirectory::ListParents(
     if (parent.ok()) parents[index] = *std::move(parent);
   });
   for (const absl::Status& status : statuses) FF_RETURN_IF_ERROR(status);
-  std::erase_if(parents, [](const proto::ParentStatus& parent) {
-    return parent.pid() == 0 && !IsDetached(parent.record());
+  std::erase_if(parents, [this](const proto::ParentStatus& parent) {
+    return (parent.pid() == 0 && !IsDetached(parent.record())) ||
+           !IsVisibleInContainer(parent.record(), container_id_);
   });
   return parents;
 }
@@ -112,6 +123,7 @@ absl::StatusOr<std::string> ParentDirectory::CallParent(uid_t owner_uid, const s
                                                         const std::function<bool()>& is_canceled) {
   proto::CallParentRequest request;
   FF_ASSIGN_OR_RETURN(*request.mutable_record(), FindParent(owner_uid, name));
+  FF_RETURN_IF_ERROR(CheckParentIsVisible(request.record(), container_id_));
   request.set_payload(payload);
 
   proto::ResidentParents::Stub stub(context_.channels.GetChannel(request.record().host()));

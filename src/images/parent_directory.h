@@ -14,13 +14,17 @@ namespace flockfork {
 absl::Status CheckAcceptsNewParent(EtcdClient& etcd, const std::string& host_name);
 absl::Status MakeNameInUseError(const proto::ParentRecord& holder);
 absl::Status MakeParentNotFoundError(uid_t owner_uid, const std::string& name);
+// A parent's tasks have its files and its network, so a container may use only its own parents.
+absl::Status CheckParentIsVisible(const proto::ParentRecord& record,
+                                  const std::string& container_id);
 
 // The resident parents of the whole pool. etcd maps an attached one to a host, and that host is
 // asked whether the parent exists, so neither a restart nor an expired lease has to be recorded.
 class ParentDirectory {
  public:
-  explicit ParentDirectory(const HostContext& context)
-      : context_(context), catalog_(context.etcd) {}
+  // `container_id` is the caller's, and restricts ListParents and CallParent.
+  explicit ParentDirectory(const HostContext& context, std::string container_id = "")
+      : context_(context), container_id_(std::move(container_id)), catalog_(context.etcd) {}
 
   // Writes or renews `record`. Returns AlreadyExists if its name belongs to another parent, unless
   // that has ended or its host neither answers nor holds a lease.
@@ -42,6 +46,7 @@ class ParentDirectory {
   bool MayHoldLease(const proto::HostReference& host) const;
 
   const HostContext& context_;
+  const std::string container_id_;
   ParentCatalog catalog_;
 };
 

@@ -39,7 +39,6 @@ proto::ForkSummary SummarizeFork(const ForkState& state) {
   summary.set_program(record.command().substr(0, record.command().find(' ')));
   summary.set_label(record.label());
   summary.set_container_id(record.container_id());
-  summary.set_task_queue_id(record.task_queue_id());
   return summary;
 }
 

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/random.h"
 #include "cluster/container_id.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/release_markers.h"
@@ -53,7 +54,7 @@ absl::StatusOr<ff_task_queue_address> TaskService::OpenStandaloneQueue(
                                                   owner.uid, kMaxStandaloneQueuesPerUser));
   }
   do {
-    address.queue_id = GenerateTaskQueueId(container_id);
+    address.queue_id = GenerateRandom<uint64_t>() | 1;  // 0 means no queue.
   } while (!standalone_queues_.emplace(address.queue_id, StandaloneQueue{owner, queue}).second);
   std::thread([this, queue, owner, queue_id = address.queue_id]() mutable {
     bool is_complete = false;

@@ -237,18 +237,35 @@ def test_container_reaches_only_its_own_forks(site):
         site.run_command("wait", fork_id)
 
 
-def test_container_reaches_its_job_of_a_resident_parent_outside(site, expected_records):
-    command = ["serve", "outer", "--", *MINIMAP2[:-1], site.directory / "data/genome.mmi", "{}"]
+@pytest.mark.parametrize("serve_options", [[], ["--detach"]], ids=["attached", "detached"])
+def test_container_cannot_use_a_resident_parent_outside(site, expected_records, serve_options):
+    program = [*MINIMAP2[:-1], site.directory / "data/genome.mmi", "{}"]
+    command = ["serve", *serve_options, "outer", "--", *program]
     with site.pool.start_command(*command, **site.get_options()) as parent:
         try:
-            assert parent.stdout.readline() == "ready\n", parent.communicate()
-            script = f"""flockfork map --parent=outer {' '.join(MAP_OPTIONS)} --output=out.sam &&
-                flockfork wait "$(flockfork forks | sed '1d; s/ .*//')" """
-            result = run_in_sandbox(site, "sh", "-c", script)
-            assert result.returncode == 0, result.stderr
+            wait_until(lambda: "outer" in site.run_command("parents").stdout, timeout_seconds=120)
+            listing = run_in_sandbox(site, "flockfork", "parents", "--json")
+            assert listing.stdout.strip() == "[]", listing.stderr
+            job = ["map", "--parent=outer", *MAP_OPTIONS, "--output=out.sam"]
+            result = run_in_sandbox(site, "flockfork", *job)
+            assert result.returncode == 1 and "only its own resident parents" in result.stderr
+            assert not (site.work_directory / "out.sam").exists()
+            site.run_command(*job)
             assert take_records(site, "out.sam") == expected_records
         finally:
             parent.terminate()
+            site.run_command("remove-parent", "outer", check=False)
+
+
+def test_container_reaches_its_own_resident_parent_and_its_job(site, expected_records):
+    script = f"""mkfifo /tmp/ready
+        flockfork serve inner -- {' '.join(MINIMAP2)} {{}} >/tmp/ready &
+        read -r line </tmp/ready && flockfork parents | grep inner &&
+        flockfork map --parent=inner {' '.join(MAP_OPTIONS)} --output=out.sam &&
+        flockfork wait "$(flockfork forks | sed '1d; s/ .*//')" """
+    result = run_in_sandbox(site, "sh", "-c", script)
+    assert result.returncode == 0, result.stderr
+    assert take_records(site, "out.sam") == expected_records
 
 
 def test_merged_report_of_a_database_that_only_the_container_has(site, index_directory):
