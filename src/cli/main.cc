@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -6,9 +7,11 @@
 #include <exception>
 #include <iostream>
 #include <span>
+#include <sstream>
 
 #include "base/deadlock_detection.h"
 #include "base/standard_descriptors.h"
+#include "base/url_redaction.h"
 #include "cli/command.h"
 
 namespace flockfork {
@@ -34,16 +37,23 @@ std::vector<std::string> TakeArguments(std::span<char*> arguments) {
   std::vector<std::string> reversed_arguments(arguments.rbegin(), arguments.rend());
   if (arguments.empty() || reversed_arguments.back() != "map") return reversed_arguments;
   for (char* const argument : arguments) {
-    const std::string text = absl::AsciiStrToLower(argument);
+    const std::string text = argument;
     if (text == "--") break;
-    const size_t start = std::min(text.find("http://"), text.find("https://"));
-    const size_t user_start = std::min(start, text.find("s3://"));
-    const size_t secret_start =
-        text.find('@', user_start) != std::string::npos ? user_start : text.find('?', start);
-    if (secret_start != std::string::npos)
-      std::fill(argument + secret_start, argument + text.size(), '*');
+    const std::string redacted_text = RedactUrl(text);
+    const auto secret_start = std::ranges::mismatch(text, redacted_text).in1 - text.begin();
+    std::fill(argument + secret_start, argument + text.size(), '*');
   }
   return reversed_arguments;
+}
+
+// CLI11 quotes the argument or the value that it refuses.
+std::string RedactParseError(std::string message, const std::vector<std::string>& arguments) {
+  for (const std::string& argument : arguments) {
+    const std::string value =
+        argument.substr(argument.starts_with("--") ? argument.find('=') + 1 : 0);
+    if (!value.empty()) absl::StrReplaceAll({{value, RedactUrl(value)}}, &message);
+  }
+  return message;
 }
 
 // glibc takes the default from RLIMIT_STACK, which users raise for their own programs. A few
@@ -73,10 +83,13 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddDoctorCommand(app);
   ParseIntegersAsDecimal(app);
 
+  const std::vector<std::string> words = TakeArguments({arguments + 1, arguments + argument_count});
   try {
-    app.parse(TakeArguments({arguments + 1, arguments + argument_count}));
+    app.parse(std::vector(words));
   } catch (const CLI::ParseError& error) {
-    const int exit_status = app.exit(error);
+    std::ostringstream message;
+    const int exit_status = app.exit(error, std::cout, message);
+    std::cerr << RedactParseError(message.str(), words);
     if (!app.got_subcommand("map") && !app.got_subcommand("run-job")) return exit_status;
     // A job's threads can still use libraries, such as OpenSSL, whose exit handlers free their
     // state.

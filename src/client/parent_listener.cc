@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/sleep.h"
 #include "base/socket_io.h"
+#include "base/url_redaction.h"
 #include "client/framing.h"
 #include "client/parent_limits.h"
 #include "proto/admin.pb.h"
@@ -41,7 +42,7 @@ ParentListener::ParentListener(std::string admin_socket_path, const std::string&
     : admin_socket_path_(std::move(admin_socket_path)) {
   status_.mutable_record()->set_name(name);
   status_.mutable_record()->set_parent_id(GenerateRandom<uint64_t>());
-  status_.set_command(command.substr(0, kMaxCommandBytes));
+  status_.set_command(RedactUrl(command).substr(0, kMaxCommandBytes));
 }
 
 absl::Status ParentListener::ClaimName() {

@@ -17,6 +17,7 @@
 #include "base/pidfd.h"
 #include "base/socket_io.h"
 #include "base/text_file.h"
+#include "base/url_redaction.h"
 #include "cluster/guest_error.h"
 #include "protocol/index_id.h"
 #include "system/kernel_version.h"
@@ -106,10 +107,12 @@ absl::StatusOr<pid_t> IdentifySender(int socket_fd, TimePoint deadline) {
 }
 
 std::string ReadCommand(pid_t pid) {
-  std::string arguments(200, '\0');
+  constexpr size_t kMaxCommandBytes = 200;
+  std::string arguments(size_t{16} << 10, '\0');  // Includes the end of a long password.
   std::ifstream file(absl::StrFormat("/proc/%d/cmdline", pid));
   arguments.resize(file.read(arguments.data(), std::ssize(arguments)).gcount());
   std::ranges::replace(arguments, '\0', ' ');
+  arguments = RedactUrl(arguments).substr(0, kMaxCommandBytes);
   // Listings print the command, so it must not carry terminal control sequences.
   std::ranges::replace_if(
       arguments, [](char byte) { return !absl::ascii_isprint(byte); }, '?');

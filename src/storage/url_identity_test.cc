@@ -41,9 +41,14 @@ TEST(UrlIdentityTest, RedactionRemovesEverySecret) {
     EXPECT_EQ(RedactUrl("https://" + user + "host:1/a?b#c"), "https://host:1/a") << user;
     EXPECT_EQ(RedactUrl("s3://" + user + "bucket/a?b#c"), "s3://bucket/a?b#c") << user;
   }
-  for (const char* name : {"s3://bucket/a:b@c", "http://[::1]:80/a@b", "/a?b://c@d", "a@b"}) {
+  for (const char* name :
+       {"s3://bucket/a:b@c", "http://[::1]:80/a@b", "/a:b@c/d?", "a@b/c", "a:b@c"}) {
     EXPECT_EQ(RedactUrl(name), name);
   }
+  EXPECT_EQ(RedactUrl("echo $? http://a/b http://c:d@e/f?g h"), "echo $? http://a/b http://e/f");
+  EXPECT_EQ(RedactUrl("http://a:b/c@host/d?e=f@g"), "http://host/d");
+  EXPECT_EQ(RedactUrl("http:/a:b@host/c"), "host/c");
+  EXPECT_EQ(RedactUrl("reads.fa?token=a&next=http://b"), "reads.fa");
 }
 
 }  // namespace

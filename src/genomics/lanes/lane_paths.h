@@ -43,13 +43,21 @@ inline std::string FindLeadingPath(std::string_view text) {
   return path;
 }
 
+// Whether `name` only resembles a URL, and `path` does not exist. That is `name` itself for an
+// input, and its directory for an output.
+inline bool IsMistypedUrl(const std::string& name, const std::string& path) {
+  return !IsUrl(name) && (absl::StrContains(name, ":/") || RedactUrl(name) != name) &&
+         access(path.c_str(), F_OK) != 0;
+}
+
 // Returns the lanes of an `--input` value. A path that exists is never split at its commas.
 inline std::vector<std::string> SplitLanePaths(const std::string& input) {
   std::vector<std::string> paths;
   for (size_t start = 0; start <= input.size(); start += paths.back().size() + 1) {
     const std::string_view text = std::string_view(input).substr(start);
-    paths.push_back(IsUrl(input.substr(start, PATH_MAX)) ? FindLeadingUrl(std::string(text))
-                                                         : FindLeadingPath(text));
+    const bool is_url = IsUrl(input.substr(start, PATH_MAX));
+    const std::string path = is_url ? "" : FindLeadingPath(text);
+    paths.push_back(is_url || IsMistypedUrl(path, path) ? FindLeadingUrl(std::string(text)) : path);
   }
   return paths;
 }

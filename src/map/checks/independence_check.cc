@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/glob.h"
+#include "base/url_redaction.h"
 #include "genomics/reads/record_summary.h"
 
 namespace flockfork {
@@ -29,7 +30,7 @@ absl::Status MakeUnlistedCommandError(const proto::ProgramDescription& program) 
       "no profile vouches for `%s`, so its output may depend on where the input is cut; if it "
       "treats each read or pair by itself, pass --assume-independent, set "
       "FLOCKFORK_ASSUME_INDEPENDENT=1, or describe it with --profile",
-      program.unlisted_command()));
+      RedactUrl(program.unlisted_command())));
 }
 
 std::vector<absl::string_view> ListHeaderLines(const std::string& text) {

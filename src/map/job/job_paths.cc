@@ -36,6 +36,38 @@ absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths
   return absl::OkStatus();
 }
 
+bool IsMistypedOutputUrl(const std::string& name) {
+  return IsMistypedUrl(name, std::filesystem::path(name).parent_path() / ".");
+}
+
+absl::Status CheckS3UrlHasNoKeys(const std::string& name) {
+  if (!IsS3Url(name) || RedactUrl(name) == name) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the URL of %s must not contain keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+      RedactUrl(name)));
+}
+
+absl::Status CheckOutputName(const std::string& name) {
+  if (!IsHttpUrl(name) && !IsMistypedOutputUrl(name)) return CheckS3UrlHasNoKeys(name);
+  return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
+                                    RedactUrl(name));
+}
+
+// As a path, a mistyped URL would appear with its secrets in the error and in the job's record.
+absl::Status CheckInputName(const std::string& name) {
+  if (!IsMistypedUrl(name, name)) return CheckS3UrlHasNoKeys(name);
+  const std::string redacted_name = RedactUrl(name);
+  const size_t scheme_end = redacted_name.find("://");
+  if (scheme_end == std::string::npos) {
+    return absl::NotFoundError(absl::StrFormat(
+        "cannot open input %s: no such file, and a URL must start with s3://, http:// or https://",
+        redacted_name));
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("a URL of --input must start with s3://, http:// or https://, not '%s://'",
+                      redacted_name.substr(0, scheme_end)));
+}
+
 }  // namespace
 
 std::vector<std::string> ListLanePaths(const MapOptions& options) {
@@ -55,31 +87,13 @@ std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
 
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options) {
   std::vector<std::string> names = ListLanePaths(options);
-  for (const std::string& name : names) {
-    // As a path, it would appear with its secrets in the error and in the job's record.
-    const size_t scheme_end = name.find("://");
-    if (scheme_end != std::string::npos && !IsUrl(name) && access(name.c_str(), F_OK) != 0) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "a URL of --input must start with s3://, http:// or https://, not '%s://'",
-          name.substr(0, scheme_end)));
-    }
-  }
+  for (const std::string& name : names) FF_RETURN_IF_ERROR(CheckInputName(name));
   for (const std::string& name : {options.output_path, options.report_path}) {
-    if (IsHttpUrl(name)) {
-      return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
-                                        RedactUrl(name));
-    }
+    FF_RETURN_IF_ERROR(CheckOutputName(name));
     names.push_back(name);
   }
-  for (const std::string& name : names) {
-    if (IsS3Url(name) && RedactUrl(name) != name) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "the URL of %s must not contain keys; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
-          RedactUrl(name)));
-    }
-  }
   for (const std::optional<std::string>& name : {options.file_prefix, options.collection_path}) {
-    if (name.has_value() && IsUrl(*name)) {
+    if (name.has_value() && (IsUrl(*name) || IsMistypedOutputUrl(*name))) {
       return absl::InvalidArgumentError(
           "--file-prefix and --collect-directory must be paths, not " + RedactUrl(*name));
     }
@@ -88,6 +102,11 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
 }
 
 absl::Status CheckReportPath(const MapOptions& options) {
+  FF_RETURN_IF_ERROR(CheckOutputName(options.report_path));
+  // A job that fails before LoadJobCredentials has succeeded would send it to the default endpoint.
+  if (IsS3Url(options.report_path) && options.credentials->GetCredentials().region().empty()) {
+    return absl::FailedPreconditionError("the S3 settings for --report are not loaded");
+  }
   const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, ListLanePaths(options),
                                            "--report would overwrite the input "));

@@ -17,7 +17,7 @@ std::vector<std::string> ListWrittenPaths(const MapOptions& options);
 // Returns the value for options.credentials.
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options);
 
-// Fails if the report would overwrite another file of the job.
+// Fails if the report's URL is refused, or if it would overwrite another file of the job.
 absl::Status CheckReportPath(const MapOptions& options);
 
 // Fails if an input file is missing, if the output or the report would overwrite a file of the job,
