@@ -25,5 +25,6 @@ If an item has a nested fork, an early return waits the full 5 s, since its snap
 
 **What remains.** A paused host that resumes runs its item for the instant until its daemon reads the closed stream. Tasks of `flockfork map` have private files, and the C queues document their repeats.
 
-A tester (a model), area `python`, measured an overlap of about 1 s between an item's old and new runs after a one-way partition or a stopped daemon. It also showed that a pause of the parent's host now
-fails a job with `timeout` and `max_attempts=1`, whose clones may not start twice. That is kept, as a cost.
+A tester (a model), area `python`, measured an overlap of about 1 s between an item's old and new runs after a one-way partition or a stopped daemon. It also showed that a pause of the parent's host
+failed a job with `timeout` and `max_attempts=1`, whose clones may not start twice. That was first kept as a cost. Now a clone that is killed so that its task can restart always starts
+again, as after a task's crash: `test_pause_of_the_parents_host_costs_no_attempt`.

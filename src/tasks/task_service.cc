@@ -281,7 +281,8 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
         // The clone restarts on another host, which costs no attempt.
         current_attempt->Kill({.failure_reason = absl::StrCat(
                                    "cannot reach the task queue on host ", source.host().name()),
-                               .is_preempted = true});
+                               .is_preempted = true,
+                               .is_run_aborted = true});
       }
     };
     const auto on_partition = [&] {

@@ -1,5 +1,6 @@
 """An item of flockfork.map has one run at a time, and no run outlives the call."""
 
+import fcntl
 import sys
 import textwrap
 
@@ -111,3 +112,20 @@ def test_clone_writes_no_buffer_after_the_call(shared_pool, tmp_path):
             time.sleep(0.01)
         assert open("output").read() == contents
     """))
+
+
+def test_pause_of_the_parents_host_costs_no_attempt(create_pool, tmp_path):
+    pool = create_pool(2)
+    parent = pool.start_command(*format_command(tmp_path, """
+        def run_item(_):
+            if not os.path.exists("locked"):
+                hold_lock()
+            return "done"
+        print(*flockfork.map(run_item, [0], 1, timeout=60, max_attempts=1))
+    """))
+    wait_until((tmp_path / "locked").exists)
+    pool.inject_fault("host0", "pause")
+    with open(tmp_path / "lock") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)  # Waits until the first run has been killed.
+    pool.inject_fault("host0", "resume")
+    assert parent.communicate(timeout=120)[0] == "done\n"

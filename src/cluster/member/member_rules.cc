@@ -22,7 +22,7 @@ bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
     attempt_count -= earlier.is_task_crash() + earlier.omitted_successor_count();
   }
   if (attempt_count >= guest_protocol::kMaxAttempts) return false;
-  if (outcome.has_never_run) return true;
+  if (outcome.has_never_run || outcome.is_run_aborted) return true;
   if (fork.max_attempts() <= 1 && !fork.is_elastic()) return false;
   const auto preemption_count =
       std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);

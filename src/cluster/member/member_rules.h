@@ -57,12 +57,13 @@ struct AttemptOutcome {
   bool is_task_crash = false;      // The clone crashed while it held a task.
   bool has_never_run = false;      // Its host had no restored process to release.
   bool is_source_timeout = false;  // Retriable only if another host has the pages.
+  bool is_run_aborted = false;     // Killed so that its task can restart. Implies is_preempted.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
 // moves to its next attempt without a host, or fails if no attempt remains. Preempted attempts do
 // not count against max_attempts, unless that is 1, which promises that no clone of a fixed-size
-// fork starts twice. Task crashes never count.
+// fork starts twice. Task crashes and aborted runs never count.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
 
