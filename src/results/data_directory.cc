@@ -112,6 +112,22 @@ std::string ReadMetadataFile(const fs::path& path) {
   return std::string(absl::StripAsciiWhitespace(ReadTextFile(path).value_or("")));
 }
 
+bool HaveEqualBytes(const fs::path& first_path, const fs::path& second_path) {
+  constexpr size_t kBlockBytes = 1 << 20;
+  const UniqueFd first(open(first_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd second(open(second_path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<std::byte> first_block(kBlockBytes);
+  std::vector<std::byte> second_block(kBlockBytes);
+  for (uint64_t offset = 0;; offset += kBlockBytes) {
+    const absl::StatusOr<size_t> size = ReadFullyAt(first.Get(), offset, first_block);
+    if (!size.ok() || ReadFullyAt(second.Get(), offset, second_block) != size ||
+        first_block != second_block) {
+      return false;
+    }
+    if (*size < kBlockBytes) return true;
+  }
+}
+
 }  // namespace
 
 TemporaryFile& TemporaryFile::operator=(TemporaryFile&& other) noexcept {
@@ -351,10 +367,11 @@ void DataDirectory::RecoverQuarantinedFile(const std::string& fork_id,
                                            const std::string& file_name) const {
   const auto fork_path = GetForkPath(fork_id);
   const fs::path source = path_ / kQuarantineName / fork_id / file_name;
-  if (fork_path.ok() && access(source.c_str(), F_OK) == 0 &&
-      access((*fork_path / file_name).c_str(), F_OK) != 0 &&
+  if (!fork_path.ok() || access(source.c_str(), F_OK) != 0) return;
+  const fs::path target = *fork_path / file_name;
+  if ((access(target.c_str(), F_OK) != 0 || HaveEqualBytes(source, target)) &&
       CreateDirectory(fork_path->parent_path()).ok() && CreateDirectory(*fork_path).ok()) {
-    RenamePath(source, *fork_path / file_name).IgnoreError();
+    RenamePath(source, target).IgnoreError();
   }
 }
 

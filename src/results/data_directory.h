@@ -106,7 +106,7 @@ class DataDirectory {
 
   // Moves a file to the directory `quarantine`, where nothing deletes it.
   absl::Status QuarantineFile(const std::string& fork_id, const std::string& file_name) const;
-  // Moves a file back from there, unless its name is in use.
+  // Moves a file back from there, unless a file with other bytes has its name.
   void RecoverQuarantinedFile(const std::string& fork_id, const std::string& file_name) const;
   std::vector<Entry> ListQuarantinedForks() const;
   std::vector<Entry> ListQuarantinedFiles(const std::string& fork_id) const;

@@ -213,6 +213,22 @@ TEST_F(JobHistoryTest, AuditDeletesOnlyCredentialsAndSegmentsWithATombstone) {
   EXPECT_EQ(quarantined_paths[0].filename(), "history-forgotten.logs");
 }
 
+TEST_F(JobHistoryTest, QuarantinedFileIsDeletedOnlyIfARepairHasRestoredItsBytes) {
+  const DataDirectory& directory = context_.data_directory;
+  const std::filesystem::path path = directory_.GetPath() / "host0" / kJobReplicasId;
+  create_directory(path);
+  for (const char* name : {"equal", "different"}) {
+    ASSERT_OK(WriteTextFile(path / name, "equal"));
+    ASSERT_OK(directory.QuarantineFile(kJobReplicasId, name));
+    ASSERT_OK(WriteTextFile(path / name, std::string(name, 5)));
+    directory.RecoverQuarantinedFile(kJobReplicasId, name);
+    EXPECT_EQ(GetValue(ReadTextFile(path / name)), std::string(name, 5));
+  }
+  const auto quarantined_paths = directory.ListQuarantinedFiles();
+  ASSERT_EQ(quarantined_paths.size(), 1);
+  EXPECT_EQ(quarantined_paths[0].filename(), "different");
+}
+
 TEST_F(JobHistoryTest, HistorySurvivesWipingHostsInTurn) {
   AddJobs(12);
   const ReplicatedFiles files(context_);
