@@ -23,3 +23,10 @@ that launch one image at the same time can each add 64 MiB to it.
 
 **Test.** `test_restore_after_all_files_have_moved_and_changed`, `test_restore_from_a_newer_backup_returns_quarantined_files`,
 `AuditDeletesOnlyCredentialsAndSegmentsWithATombstone`, `ConcurrentRemovalsSkipNoJobAndChangeNoFile` and `StoredFilesTest`.
+
+A tester (a model), area `operator`, found that a parent's added files still did not return if a host of the backup's version had been retired: the merge of the newer version waited
+for the listed one, and so did every further file. A larger version is now published without it. In the rare case that it is no successor, the parent's host is asked for the missing files again, with the usual check for changes.
+The test is `test_restore_after_all_files_have_moved_and_changed[one_is_retired]`.
+
+That tester also found that a newer version was merged only at an age of 2 minutes. Until then tasks asked the parent's host, and stored that a deleted file was absent. A version that is older than the daemon is now merged in its first
+pass: `test_restore_keeps_a_file_that_was_stored_just_before_it`. By reading, a task can still ask the parent's host while no host with that version has started.

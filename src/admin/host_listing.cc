@@ -12,6 +12,7 @@
 #include "rpc/status.h"
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
+#include "store/image_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -44,14 +45,23 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
 }
 
 // An attached job that has run needs its host even while it has no fork, as after the expiry of
-// the host's lease.
+// the host's lease. A detached job with its own program reads files from the host that stored it.
 absl::StatusOr<size_t> CountSubmittedJobs(EtcdClient& etcd, const std::string& host_name) {
   FF_ASSIGN_OR_RETURN(const auto entries,
                       ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const auto images, ImageCatalog(etcd).ListEntries(GetEtcdDeadline()));
+  std::set<std::string> image_ids;
+  for (const ImageCatalog::Entry& image : images) {
+    if (image.record.origin_host_name() == host_name) image_ids.insert(image.record.image_id());
+  }
   return std::ranges::count_if(entries, [&](const etcd::KeyValue& entry) {
     const auto job = DecodeRecord<proto::JobRecord>(entry);
-    return job.ok() && !job->summary().is_detached() && !job->summary().fork_id().empty() &&
-           job->controller_host_name() == host_name && !job->has_ending_state();
+    if (!job.ok() || job->has_ending_state()) return false;
+    if (job->summary().is_detached()) {
+      return image_ids.contains(job->image_id()) &&
+             !job->summary().command().starts_with("--parent ");
+    }
+    return !job->summary().fork_id().empty() && job->controller_host_name() == host_name;
   });
 }
 

@@ -128,10 +128,17 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
   }
 }
 
-void WarnOfAttachedParents(const AdminClient& client, const std::string& host_name) {
+void WarnOfDependentParents(const AdminClient& client, const std::string& host_name) {
   for (const auto& parent : client.ListParents().value_or(std::vector<proto::ParentStatus>())) {
     const proto::ParentRecord& record = parent.record();
-    if (!record.image_id().empty() || record.host().name() != host_name) continue;
+    if (record.host().name() != host_name) continue;
+    if (!record.image_id().empty()) {
+      std::cerr << absl::StrFormat(
+          "flockfork: the detached parent \"%s\" of uid %d gets the files that its image lacks "
+          "from %s; to retire that host, run `serve --detach --replace` on another\n",
+          record.name(), record.owner_uid(), host_name);
+      continue;
+    }
     std::cerr << absl::StrFormat(
         "flockfork: the attached parent \"%s\" of uid %d will end with %s; to keep it, serve it on "
         "another host or with --detach\n",
@@ -143,7 +150,7 @@ absl::Status DrainHost(const HostArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
   if (arguments.should_cancel) return client.ChangeHost(Request::RESUME_HOST, arguments.host_name);
   FF_RETURN_IF_ERROR(client.ChangeHost(Request::DRAIN_HOST, arguments.host_name));
-  WarnOfAttachedParents(client, arguments.host_name);
+  WarnOfDependentParents(client, arguments.host_name);
   if (arguments.should_not_wait) return absl::OkStatus();
   return WaitUntilDrained(client, arguments.host_name);
 }

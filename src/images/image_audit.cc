@@ -83,6 +83,8 @@ absl::StatusOr<bool> ImageAudit::ReconcileVersion(const proto::StoredImageRecord
   const std::string& image_id = record.image_id();
   const ReplicaClient& client = context_.results.GetReplicaClient();
   const bool is_old = file.age >= DiskAudit::kMinOrphanAge;
+  // A restore of etcd restarts the daemon. A later file can belong to a store in progress.
+  const bool is_settled = is_old || file.age > Clock::now() - start_time_;
   const auto verify_listed_version = [&](const proto::StoredImageRecord& current) {
     const proto::ResultReference part = ListParts(current).at(kAddedFilesPartIndex);
     return VerifyListedReplicas(context_.hosts, DescribeListedResult(client, part, stop_token),
@@ -96,10 +98,10 @@ absl::StatusOr<bool> ImageAudit::ReconcileVersion(const proto::StoredImageRecord
     const bool is_replaced =
         version.size_bytes() <= record.parts(kAddedFilesPartIndex).size_bytes();
     const bool is_lost = census.verified_count == 0 && absl::IsDataLoss(census.failure);
-    if (!is_lost && (is_replaced || !is_old)) {
+    if (!is_lost && (is_replaced || !is_settled)) {
       return is_old && census.verified_count >= kReplicaCount;
     }
-  } else if (!is_old) {
+  } else if (!is_settled) {
     return false;
   }
   // This check of the header keeps a wrong size from being allocated.

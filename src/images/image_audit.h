@@ -39,6 +39,7 @@ class ImageAudit {
 
   const ClusterContext& context_;
   OpenedImages& opened_images_;
+  const TimePoint start_time_ = Clock::now();
   std::jthread thread_;
 };
 

@@ -123,7 +123,7 @@ absl::Status ImageFiles::LoadVersion(const proto::ResultRecord& version) {
 
 absl::Status ImageFiles::MergeVersion(const proto::ResultRecord& version) {
   FF_RETURN_IF_ERROR(LoadVersion(version));
-  return StoreAddedFiles();
+  return StoreAddedFiles(version.size_bytes());
 }
 
 TimePoint ImageFiles::PublishWaitReason() {
@@ -146,7 +146,7 @@ TimePoint ImageFiles::StoreIfChanged() {
   if (Clock::now() < next_store_time_) return next_store_time_;
   if (!has_unstored_files_.exchange(false)) return TimePoint::max();
   const TimePoint start_time = Clock::now();
-  const absl::Status status = StoreAddedFiles();
+  const absl::Status status = StoreAddedFiles(/*merged_version_bytes=*/0);
   // Each store writes all files again, so it gets a fifth of the time.
   next_store_time_ = Clock::now() + std::max(kStoreInterval, 4 * (Clock::now() - start_time));
   if (status.ok() && !has_unstored_files_) {
@@ -160,12 +160,17 @@ TimePoint ImageFiles::StoreIfChanged() {
   return next_store_time_;
 }
 
-absl::Status ImageFiles::StoreAddedFiles() {
+absl::Status ImageFiles::StoreAddedFiles(uint64_t merged_version_bytes) {
   ImageCatalog catalog = GetImageCatalog(context_);
   FF_ASSIGN_OR_RETURN(ImageCatalog::Entry entry, catalog.ReadEntry(image_id_, GetEtcdDeadline()));
   // The parent's host still has what a lost part had.
   const absl::Status load_status = LoadAddedFiles(entry.record);
-  if (absl::IsUnavailable(load_status)) return load_status;
+  // Versions only grow. After a restore of etcd, the record can list a predecessor of the merged
+  // version on a host that never returns.
+  if (absl::IsUnavailable(load_status) &&
+      entry.record.parts(kAddedFilesPartIndex).size_bytes() >= merged_version_bytes) {
+    return load_status;
+  }
 
   const std::string bytes = files_.ListResults().SerializeAsString();
   size_t offset = 0;
@@ -196,6 +201,7 @@ absl::Status ImageFiles::StoreAddedFiles() {
   FF_RETURN_IF_ERROR(catalog.UpdateRecord(entry, GetEtcdDeadline()));
   const absl::MutexLock lock(&mutex_);
   loaded_digest_ = part.digest();
+  has_unloaded_files_ = false;
   return absl::OkStatus();
 }
 

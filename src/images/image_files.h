@@ -33,7 +33,7 @@ class ImageFiles final : public FileOrigin {
   absl::StatusOr<proto::FileResult> AskOriginHost(const proto::FileQuery& query) const;
   TimePoint PublishWaitReason();
   TimePoint StoreIfChanged();
-  absl::Status StoreAddedFiles();
+  absl::Status StoreAddedFiles(uint64_t merged_version_bytes);
 
   const ClusterContext& context_;
   const std::string image_id_;

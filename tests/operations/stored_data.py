@@ -96,8 +96,8 @@ def back_up_etcd(pool: LocalPool, backup_path: Path) -> None:
     pool.run_etcdctl("store0", "snapshot", "save", backup_path)
 
 
-def restore_etcd(pool: LocalPool, backup_path: Path) -> None:
-    """Follows docs/operations.md, and restarts all daemons."""
+def restore_etcd(pool: LocalPool, backup_path: Path, hosts: str = "all") -> None:
+    """Follows docs/operations.md, and restarts the daemons of `hosts`."""
     pool.inject_fault(",".join(STORES), "kill")
     for store in STORES:
         shutil.rmtree(pool.get_data_directory(store) / "etcd")
@@ -107,7 +107,7 @@ def restore_etcd(pool: LocalPool, backup_path: Path) -> None:
         config_path = pool.directory / store / "flockforkd.toml"
         pool.run_command("store", "init", "--config", config_path, executable=FLOCKFORK_PATH)
     pool.inject_fault(",".join(STORES), "restart")
-    pool.inject_fault("all", "restart")
+    pool.inject_fault(hosts, "restart")
 
 
 def backdate_replicas(pool: LocalPool) -> None:

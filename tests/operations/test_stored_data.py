@@ -3,6 +3,7 @@
 import base64
 import re
 import shutil
+import sys
 
 import pytest
 from local_pool import wait_until
@@ -10,6 +11,7 @@ from stored_data import (
     FILE_PATTERNS,
     HOLDERS,
     QUEUE_HOST,
+    SCRIPT,
     SPARES,
     back_up_etcd,
     backdate_replicas,
@@ -45,6 +47,24 @@ def test_drain_and_new_disks(data):
     assert data.has_intact_copies(SPARES)
     data.pool.inject_fault(",".join(HOLDERS), "wipe")
     data.assert_data_is_whole()
+
+
+def test_drain_waits_for_a_detached_job_whose_files_only_that_host_has(data):
+    pool, directory = data.pool, data.directory
+    (directory / "task.fa").write_text(">second/file\nA\n")
+    job_id = data.view.run_flockfork(
+        "map", "--detach", "--clones=1", "--allow-split-dependence", f"--clone-hosts={QUEUE_HOST}",
+        f"--input={directory}/task.fa", f"--output={directory}/task.txt",
+        "--", sys.executable, "-c", SCRIPT, "{}",
+    ).stdout.strip()
+    drain = pool.start_command("drain", "host0")
+    assert 'detached parent "files"' in drain.stderr.readline()
+    assert "waiting for 0 clones, 1 served forks and 0 replicas\n" in drain.stderr
+    pool.run_command("drain", QUEUE_HOST, "--cancel")
+    assert drain.wait(timeout=120) == 0
+    pool.inject_fault("host0", "kill")
+    pool.run_command("wait", job_id)
+    assert (directory / "task.txt").read_text() == "second\n"
 
 
 def test_forget_of_lost_hosts_whose_names_are_reused(data):
@@ -91,7 +111,8 @@ def test_damaged_disk_and_then_loss_of_the_other_one(data, disk, restarts_daemon
     data.assert_data_is_whole()
 
 
-def test_restore_after_all_files_have_moved_and_changed(data):
+@pytest.mark.parametrize("retired_hosts", [[], ["host1"]], ids=["all_return", "one_is_retired"])
+def test_restore_after_all_files_have_moved_and_changed(data, retired_hosts):
     pool = data.pool
     back_up_etcd(pool, data.directory / "backup.db")
     pool.run_command("remove", max(data.job_ids))
@@ -105,8 +126,22 @@ def test_restore_after_all_files_have_moved_and_changed(data):
         return not any(data.list_copies(name, HOLDERS) for name in FILE_PATTERNS.values())
 
     wait_until(are_old_copies_deleted)
-    restore_etcd(pool, data.directory / "backup.db")
+    for host in retired_hosts:
+        pool.inject_fault(host, "kill")
+        forget_host(pool, host)
+    hosts = [host for host in (*HOSTS, QUEUE_HOST) if host not in retired_hosts]
+    restore_etcd(pool, data.directory / "backup.db", ",".join(hosts))
     data.assert_data_is_whole(is_restored=True)
+
+
+def test_restore_keeps_a_file_that_was_stored_just_before_it(data):
+    pool = data.pool
+    back_up_etcd(pool, data.directory / "backup.db")
+    data.store_file("second")
+    data.view.run_script("rm second/file")
+    restore_etcd(pool, data.directory / "backup.db")
+    wait_until(lambda: any("has the files of" in pool.read_daemon_log(host) for host in HOSTS))
+    assert data.read_in_task("second") == "second\n"
 
 
 def test_restore_from_a_newer_backup_returns_quarantined_files(create_pool, tmp_path):
