@@ -101,7 +101,7 @@ Release 0.5.0 still exited 0 for `awk 'NR <= ENVIRON["LIMIT"]'`. No sample can d
 |---|---|
 | Search more sources for numbers: the environment, configuration files | Rejected. Each search had missed the next case, and an unrelated number cost up to 32 times the check's time |
 | Always run the largest sample | Rejected. One task aligns 96,000 records before the job starts, and a larger limit still passes |
-| Refuse unless a profile or `--assume-independent` vouches | Chosen. The search for numbers in arguments and scripts is deleted, so with the option, `tail -20000` and `awk 'NR <= 20000'` are no longer refused |
+| Refuse unless a profile or `--assume-independent` vouches | Chosen. The search for numbers in arguments and scripts was deleted with it, and [restored later](bugs/assume_independent_accepts_read_limits.md) |
 
 The test of repeated names stays, since it observes the program instead of guessing from its text.
 

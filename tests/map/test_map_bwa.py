@@ -33,7 +33,7 @@ def test_each_read_group_equals_a_plain_run(shared_pool, tmp_path, index_directo
     assert rows == 2 * expected_rows
 
 
-def test_build_without_the_counter_gets_a_warning(shared_pool, tmp_path):
+def test_build_without_the_counter_needs_permission(shared_pool, tmp_path):
     source = """#include <stdio.h>
         int main(int count, char** arguments) {
           FILE* file = fopen(arguments[count - 1], "r");
@@ -41,7 +41,10 @@ def test_build_without_the_counter_gets_a_warning(shared_pool, tmp_path):
         }"""
     subprocess.run(["cc", "-xc", "-", "-o", tmp_path / "bwa"], input=source.encode(), check=True)
     job = MapJob(tmp_path, ["./bwa", "mem", "-K30000", "genome.fa", "{}"], MATES[:1])
-    result = job.run_map(shared_pool, "--assume-independent")
+    refusal = job.run_map(shared_pool, "--assume-independent", check=False)
+    assert refusal.returncode == 1 and "--allow-split-dependence accepts that" in refusal.stderr
+    assert not job.output_path.exists()
+    result = job.run_map(shared_pool, "--allow-split-dependence")
     assert WARNING in result.stderr and "counter of reads was not found" in result.stderr
     assert job.output_path.read_text() == "".join(MATES[0])
     assert set(job.read_task_record_counts()[:-1]) == {300}

@@ -110,6 +110,15 @@ def test_sample_grows_if_a_filter_selects_none_of_it(shared_pool, tmp_path):
     assert job.read_output_lines() == ["C"] * 3
 
 
+@pytest.mark.parametrize(
+    "command", [["tail", "-20000"], ["awk", "NR<=20000"], ["awk", "-f", "limit.awk"]]
+)
+def test_sample_grows_beyond_a_limit_that_no_task_reaches(shared_pool, tmp_path, command):
+    (tmp_path / "limit.awk").write_text("NR <= 20000")
+    job = MapJob(tmp_path, [*command, "{}"], generate_short_records(15_000))
+    assert_refusal(shared_pool, job, "sample of the input", SPLIT_REFUSAL)
+
+
 def test_program_that_leaves_records_in_its_pipe_fails(shared_pool, tmp_path):
     (tmp_path / "limit.sed").write_text("20000q")
     job = MapJob(tmp_path, ["sed", "-f", "limit.sed", "{}"], generate_short_records(90_000))

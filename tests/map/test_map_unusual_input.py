@@ -30,6 +30,17 @@ def test_fastq_in_full_bgzf_blocks_needs_no_end_marker(shared_pool, tmp_path, ha
     assert job.output_path.read_bytes() == block_text * 2
 
 
+def test_fastq_of_bgzip_that_is_cut_between_records_is_refused(shared_pool, tmp_path):
+    # Three of bgzip's blocks end with a record, and the first two inside one.
+    record = "@%05d\n" + "A" * 17 + "\n+\n" + "I" * 17 + "\n"
+    text = "".join(record % index for index in range(9000)).encode()
+    blocks = [compress_bgzf_block(text[index * 65280:][:65280]) for index in range(3)]
+    job = MapJob(tmp_path, ["cat", "{}"], ([],))
+    (tmp_path / "reads1").write_bytes(b"".join(blocks))
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "lacks the bgzip end-of-file marker" in result.stderr
+
+
 def test_truncation_that_leaves_a_valid_file_acts_as_in_a_plain_run(shared_pool, tmp_path):
     job = MapJob(tmp_path, ["seqtk", "seq", "{}"], ([],))
     first_member = gzip.compress(b">read\nACGT\n")

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/text_file.h"
 #include "genomics/profiles/argument_pattern.h"
@@ -104,6 +105,26 @@ absl::Status CheckRefusedOptions(const ProgramProfile& profile, const ProcessDes
     return absl::InvalidArgumentError(absl::StrCat(text, " is not supported: ", option.reason));
   }
   return absl::OkStatus();
+}
+
+bool IsIdentifierCharacter(char character) {
+  return absl::ascii_isalnum(character) || character == '_';
+}
+
+// Appends the integers that the script at `path` compares a value with, as in `NR <= 40000`.
+void AppendComparedNumbers(const std::filesystem::path& path, std::vector<uint64_t>& numbers) {
+  constexpr size_t kMaxScriptBytes = 256 << 10;
+  std::error_code error;
+  if (!is_regular_file(path, error) || file_size(path, error) > kMaxScriptBytes) return;
+  const std::string text = ReadTextFile(path).value_or("");
+  if (!text.starts_with("#!") && !MatchesGlob("*.@(awk|lua|pl|py|R|rb)", path)) return;
+  for (size_t index = 1; index < text.size(); ++index) {
+    if (!absl::StrContains("<>", text[index]) && text.compare(index - 1, 2, "==") != 0) continue;
+    const size_t start_index = std::min(text.find_first_not_of("= ", index + 1), text.size());
+    uint64_t number = 0;
+    std::from_chars(text.data() + start_index, text.data() + text.size(), number);
+    if (number > 0) numbers.push_back(number);
+  }
 }
 
 }  // namespace
@@ -276,6 +297,28 @@ std::vector<ConditionalRule> ListActiveRules(RuleList rule_list, const ProcessDe
     return !FindOption(rule.exempting_option, profile, process).empty();
   });
   return rules;
+}
+
+std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
+                                         const ProfileOptions& options) {
+  const ProgramProfile profile = FindProfile(process, options);
+  std::vector<uint64_t> numbers;
+  for (const std::string& argument : RemoveMatchingArguments(profile.options, process.arguments)) {
+    if (std::error_code error; exists(process.LocateFile(argument), error)) {
+      AppendComparedNumbers(process.LocateFile(argument), numbers);
+      continue;
+    }
+    for (size_t index = 0; index < argument.size(); ++index) {
+      if (index > 0 && IsIdentifierCharacter(argument[index - 1]) &&
+          !(index == 2 && IsOption(argument))) {
+        continue;  // Inside a number or a name such as SRR1234, but not after the -n of -n1234.
+      }
+      uint64_t number = 0;
+      std::from_chars(argument.data() + index, argument.data() + argument.size(), number);
+      if (number > 0) numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 }  // namespace flockfork

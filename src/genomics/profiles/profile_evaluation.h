@@ -78,4 +78,9 @@ using RuleList = std::vector<ConditionalRule> ProgramProfile::*;
 std::vector<ConditionalRule> ListActiveRules(RuleList rule_list, const ProcessDescription& process,
                                              const ProfileOptions& options);
 
+// Returns the integers in those arguments of `process` that are neither paths nor options that its
+// profile lists. That includes the text of an inline script, and the comparisons of a script file.
+std::vector<uint64_t> ListUnknownNumbers(const ProcessDescription& process,
+                                         const ProfileOptions& options);
+
 }  // namespace flockfork

@@ -14,6 +14,7 @@ class LaneDecoder : public TextSource {
 
   absl::StatusOr<std::string_view> ReadText() override { return decoder_.ReadText(); }
   size_t GetLastBgzfMemberBytes() const override { return decoder_.GetLastBgzfMemberBytes(); }
+  bool HasBlocksOfBgzip() const override { return decoder_.HasBlocksOfBgzip(); }
   bool IsCompressed() const override { return reader_.IsCompressed(); }
 
  private:

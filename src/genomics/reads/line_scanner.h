@@ -10,6 +10,8 @@
 
 namespace flockfork {
 
+inline constexpr size_t kMaxBgzipBlockBytes = 65280;  // Of text.
+
 class TextSource {
  public:
   virtual ~TextSource() = default;
@@ -19,6 +21,8 @@ class TextSource {
 
   // Valid at the end. Returns the size of the last block of BGZF without an end marker, or else 0.
   virtual size_t GetLastBgzfMemberBytes() const { return 0; }
+  // Whether the blocks so far have at most bgzip's size, and one starts inside a FASTQ record.
+  virtual bool HasBlocksOfBgzip() const { return false; }
   virtual bool IsCompressed() const { return false; }
 };
 
@@ -57,6 +61,7 @@ class LineScanner {
   uint64_t GetOffset() const { return line_.has_value() ? line_offset_ : GetUnreadOffset(); }
   const absl::Status& GetStatus() const { return status_; }
   size_t GetLastBgzfMemberBytes() const { return source_.GetLastBgzfMemberBytes(); }
+  bool HasBlocksOfBgzip() const { return source_.HasBlocksOfBgzip(); }
   bool EndsInsideLine() const { return is_piece_end_inside_line_; }
   // Valid at the end. Returns whether compressed text ends inside a line, at a size at which a
   // parallel compressor ends a frame.

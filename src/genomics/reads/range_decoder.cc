@@ -105,7 +105,12 @@ GzipPosition RangeDecoder::GetPosition() const {
 
 absl::Status RangeDecoder::DecodePiece() {
   if (gzip_.has_value()) {
+    is_before_member_text_ |= gzip_->IsAtMemberStart();
     FF_ASSIGN_OR_RETURN(piece_, gzip_->ReadPiece());
+    if (!piece_.empty() && std::exchange(is_before_member_text_, false)) {
+      has_divided_record_ |= piece_.front() != '@';
+    }
+    has_large_member_ |= gzip_->GetLastBgzfMemberBytes() > kMaxBgzipBlockBytes;
     has_ended_ = gzip_->HasEnded();
   } else {
     if (unread_chunk_.bytes.empty()) {

@@ -39,6 +39,7 @@ class RangeDecoder : public TextSource {
   size_t GetLastBgzfMemberBytes() const override {
     return gzip_.has_value() ? gzip_->GetLastBgzfMemberBytes() : 0;
   }
+  bool HasBlocksOfBgzip() const override { return has_divided_record_ && !has_large_member_; }
   bool IsCompressed() const override { return gzip_.has_value(); }
 
   // Drops the first `byte_count` bytes. Drops fewer at the end, or once `should_stop` is true.
@@ -64,6 +65,9 @@ class RangeDecoder : public TextSource {
   std::string_view piece_;
   uint64_t decoded_bytes_ = 0;
   bool has_ended_ = false;
+  bool is_before_member_text_ = false;
+  bool has_divided_record_ = false;
+  bool has_large_member_ = false;
 };
 
 }  // namespace flockfork

@@ -65,13 +65,12 @@ absl::StatusOr<bool> RecordParser::FindRecord() {
   return true;
 }
 
-// Unlike a FASTQ record, a FASTA record does not show whether it is complete. A BGZF writer ends a
-// block where the next line does not fit.
+// A BGZF writer ends a block where the next line does not fit. bcl2fastq writes no end marker, so
+// FASTQ needs one only if its blocks are bgzip's. A FASTA record does not show its own end.
 absl::Status RecordParser::CheckFileEnd() const {
-  constexpr size_t kMaxBlockBytes = 65280;
   constexpr size_t kLengthMarginBytes = 280;
-  if (!IsFasta()) return absl::OkStatus();
-  if (lines_.EndsAtFrameBoundary()) {
+  if (!IsFasta() && !lines_.HasBlocksOfBgzip()) return absl::OkStatus();
+  if (IsFasta() && lines_.EndsAtFrameBoundary()) {
     return MakeRecordError(absl::StrFormat(
         "the file seems truncated: it ends inside a line after exactly %d bytes of text, where a "
         "compressor ends a frame; if it is complete, decompress it",
@@ -79,9 +78,10 @@ absl::Status RecordParser::CheckFileEnd() const {
   }
   const size_t block_bytes = lines_.GetLastBgzfMemberBytes();
   if (block_bytes == 0) return absl::OkStatus();
-  const bool is_block_full =
-      block_bytes + max_fasta_line_bytes_ + kLengthMarginBytes >= kMaxBlockBytes;
-  if (!is_block_full && !lines_.EndsInsideLine()) return absl::OkStatus();
+  // The next line of FASTQ is a header.
+  const size_t line_bytes = IsFasta() ? max_fasta_line_bytes_ : last_record_size_.header_bytes;
+  const bool is_block_full = block_bytes + line_bytes + kLengthMarginBytes >= kMaxBgzipBlockBytes;
+  if (!is_block_full && !(IsFasta() && lines_.EndsInsideLine())) return absl::OkStatus();
   return MakeRecordError(
       "the file seems truncated: it lacks the bgzip end-of-file marker, and ends after a full "
       "block or inside a line; if it is complete, convert it with `gzip -dc`");

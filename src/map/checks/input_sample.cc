@@ -161,6 +161,7 @@ absl::StatusOr<std::optional<InputSample>> ReadInputSample(TaskCutter& cutter, s
   const size_t cut_index = SelectCutIndex(records.boundary_indexes);
   const std::string_view name_suffix = records.has_repeated_names ? "" : kDuplicateNameSuffix;
   InputSample sample{.is_shortened = records.is_shortened,
+                     .record_count = records.inputs[0].size(),
                      .is_whole_input = records.is_whole_input};
   for (const std::span<const SampledRecord> input : records.inputs) {
     std::string& first_part = sample.first_part.emplace_back();

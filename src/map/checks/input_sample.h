@@ -19,6 +19,7 @@ struct InputSample {
   std::vector<InputTexts> tasks;
   size_t first_part_task_count = 0;
   bool is_shortened = false;  // Bases or records are left out.
+  size_t record_count = 0;    // Of both parts, in each input.
   bool is_whole_input = false;
 };
 

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxExcerptBytes = 160;
 constexpr size_t kLargeSampleFactor = 32;
 constexpr size_t kOrderRunCount = 4;  // Threads can repeat an order by chance.
+// The line count of 100,000 FASTQ records, which a large sample exceeds with its duplicates.
+constexpr uint64_t kMaxTestableLimit = 400'000;
 
 struct MergedOutputs {
   std::string whole;
@@ -188,6 +190,13 @@ absl::StatusOr<bool> TestRepeatedNames(const InputTexts& texts, const CheckedPro
          std::ranges::count(*whole, '\n') != std::ranges::count(*split, '\n');
 }
 
+// Returns whether a larger sample could reach a limit that `sample` does not.
+bool IsBelowPossibleLimit(const InputSample& sample, const CheckedProgram& program) {
+  return std::ranges::any_of(program.possible_read_limits, [&sample](uint64_t limit) {
+    return limit >= sample.record_count && limit <= kMaxTestableLimit;
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read_sample,
@@ -203,6 +212,10 @@ absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read
     const bool can_grow = !sample->is_whole_input && size_factor < kLargeSampleFactor;
     if (can_grow && !program.known_dependence.empty()) {
       size_factor = kLargeSampleFactor;
+      continue;
+    }
+    if (can_grow && IsBelowPossibleLimit(*sample, program)) {
+      size_factor *= 2;
       continue;
     }
     is_complete = sample->is_whole_input && !sample->is_shortened;

@@ -32,6 +32,8 @@ struct CheckedProgram {
   bool has_repeated_input = false;
   // A cause with its remedy. If not empty, only a sample that is the whole input can pass.
   std::string known_dependence;
+  // Numbers that may limit the count of records or lines. The sample grows beyond them if it can.
+  std::vector<uint64_t> possible_read_limits;
   // A known program, which does not sort, although its threads or index parts change the order.
   bool may_reorder_lines = false;
 };

@@ -71,7 +71,9 @@ void JobInput::StartTasks(bool relates_equal_names) {
 
 absl::StatusOr<InputTask> JobInput::CutTask() {
   if (!std::exchange(has_cut_task_, true)) {
-    FF_ASSIGN_OR_RETURN(read_numberer_, ReadNumberer::Create(cut_options_, *cutter_, queue_));
+    FF_ASSIGN_OR_RETURN(read_numberer_,
+                        ReadNumberer::Create(cut_options_, *cutter_, queue_,
+                                             /*is_required=*/!options_.allow_split_dependence));
   }
   FF_ASSIGN_OR_RETURN(InputTask task, cutter_->CutTask({}));
   if (header_check_.has_value()) FF_RETURN_IF_ERROR(header_check_->AddTask(*cutter_, task));

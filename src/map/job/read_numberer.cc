@@ -40,7 +40,8 @@ std::string_view SkipSamHeader(std::string_view text) {
 
 absl::StatusOr<std::optional<ReadNumberer>> ReadNumberer::Create(const CutOptions& options,
                                                                  TaskCutter& cutter,
-                                                                 JobQueue& queue) {
+                                                                 JobQueue& queue,
+                                                                 bool is_required) {
   if (options.batch_base_count == 0) return std::nullopt;
   FF_ASSIGN_OR_RETURN(const InputTask* first_task, cutter.PeekTask(/*skipped_count=*/0, {}));
   if (first_task->is_last) return std::nullopt;
@@ -51,10 +52,14 @@ absl::StatusOr<std::optional<ReadNumberer>> ReadNumberer::Create(const CutOption
                                   : absl::AbortedError("the input is too short for a sample");
   if (status.ok()) return numberer;
   if (!absl::IsAborted(status)) return status;
-  std::cerr << absl::StrCat(
-      "flockfork: each task numbers its reads from 0, so a read with equally good positions can "
-      "get another one than in a plain run: ",
-      status.message(), "\n");
+  const std::string message = absl::StrCat(
+      "each task numbers its reads from 0, so a read with equally good positions can get another "
+      "one than in a plain run: ",
+      status.message());
+  if (is_required) {
+    return absl::FailedPreconditionError(message + "\n--allow-split-dependence accepts that.");
+  }
+  std::cerr << absl::StrCat("flockfork: ", message, "\n");
   return std::nullopt;
 }
 

@@ -9,9 +9,10 @@ namespace flockfork {
 class ReadNumberer {
  public:
   // Returns a numberer once a sample has shown that it works for this build of the program.
-  // Otherwise says so on standard error, unless the input has one task.
+  // Otherwise, unless the input has one task, it fails if `is_required`, and else warns.
   static absl::StatusOr<std::optional<ReadNumberer>> Create(const CutOptions& options,
-                                                            TaskCutter& cutter, JobQueue& queue);
+                                                            TaskCutter& cutter, JobQueue& queue,
+                                                            bool is_required);
 
   void NumberReads(InputTask& task) const;
 

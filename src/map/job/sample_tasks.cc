@@ -77,6 +77,8 @@ absl::StatusOr<SplitCheckResult> RunSplitCheck(const proto::ProgramDescription& 
        .suspected_cause = program.suspected_cause(),
        .has_repeated_input = program.has_repeated_input(),
        .known_dependence = program.known_dependence(),
+       .possible_read_limits = {program.possible_read_limits().begin(),
+                                program.possible_read_limits().end()},
        .may_reorder_lines = program.may_reorder_lines()});
 }
 

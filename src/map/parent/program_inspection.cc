@@ -150,6 +150,9 @@ absl::StatusOr<proto::ProgramDescription> DescribeProgram(pid_t pid,
   program.set_has_repeated_input(repeated_input.has_value());
   program.set_known_dependence(DescribeKnownDependence(parent, options));
   program.set_may_reorder_lines(HasSplitSafeCommands(parent, options));
+  for (const uint64_t number : ListUnknownNumbers(parent, options)) {
+    program.add_possible_read_limits(number);
+  }
   program.set_unlisted_command(DescribeUnlistedCommand(parent, options));
   return program;
 }
