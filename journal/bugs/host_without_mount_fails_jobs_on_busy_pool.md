@@ -4,8 +4,11 @@ Found by a tester (a model), area `core`.
 
 **Symptom.** One clone host lacks the shared mount, and the other is busy. The job's clone restarts on the faulty host until it has no attempt left, and the job fails.
 
-**Cause.** By reading, in `src/tasks/task_worker.cc`, `src/tasks/task_service.cc`, `src/cluster/coordinator/restart_scheduler.cc`, `growth_scheduler.cc`.
+**Cause.** A restart took a host on which the clone had failed whenever no other was free at that moment.
 
-**Open.** No fix has been attempted.
+**Fix.** The last attempt of an elastic fork's clone excludes the hosts on which it has exited with an error, if the idle pool would have another.
+It then waits for that host. Not counting such exits at all was rejected: a job whose input no host reaches would never end.
 
-**Test.** `tests/known_bugs/jobs/host_without_mount_fails_jobs_on_busy_pool.sh`, an expected failure.
+**Cost.** On a busy pool, a job that fails on every host fails only once another host is free.
+
+**Test.** `LastAttemptOfAnElasticCloneAvoidsItsFailedHostsIfItCan`.

@@ -4,8 +4,11 @@ Found by a tester (a model), area `core`.
 
 **Symptom.** One clone host lacks a mount of files.host_paths, in which each task opens a file. A task that has crashed there runs there again until the job fails, although two healthy hosts run the job.
 
-**Cause.** By reading, in `src/tasks/task_scheduler.cc`.
+**Cause.** The scheduler gave a crashed task to the first free slot, which is the one that it has just left.
 
-**Open.** No fix has been attempted.
+**Fix.** A task waits for a worker on which it has not crashed. Up to eight such tasks are skipped, so that they do not block the others.
+The first version waited without a limit, and the simulation with hung workers never ended. The wait now ends after four median task times, at least 10 s, or 2 minutes before any task has finished.
 
-**Test.** `tests/known_bugs/jobs/task_repeats_on_host_where_it_crashed.sh`, an expected failure.
+**Cost.** A task that crashes everywhere fails its job up to that much later for each attempt.
+
+**Test.** `CrashedTaskWaitsForAnotherWorkerWithoutBlockingLaterTasks`.

@@ -402,6 +402,21 @@ TEST_F(JanitorTest, UndecidedForkThatAnEarlierReleaseListsAsFailedFails) {
   EXPECT_EQ(ReadFork().GetOverallState(), proto::ForkSummary::FAILED);
 }
 
+TEST_F(JanitorTest, RetentionKeepsAForkWhoseJobMayWaitForItsDaemon) {
+  for (const int host_index : {0, 2}) {
+    ForkRecord record = MakeTestRecord(host_index == 0 ? "a" : "b", 1);
+    record.set_is_elastic(true);
+    *record.mutable_task_queue_host() = GetHost(host_index).registry->GetHost();
+    CreateFork(record);
+    FinishFork(record.fork_id(), /*finished_unix_us=*/0);
+  }
+  StopHost(2);
+  ASSERT_TRUE(
+      WaitUntil([&] { return !context_.hosts.FindLiveHost("host2", GetTestDeadline()).ok(); }));
+  ASSERT_OK(Retention(context_, {.max_age = 1h}).RemoveExpiredForks(2 * kHourUs, {}));
+  EXPECT_THAT(ListForkIds(), ElementsAre("b"));
+}
+
 TEST_F(JanitorTest, RetentionAppliesBothLimitsAndSparesForksInUse) {
   ForkRecord with_live_parent = MakeTestRecord("a", 1);
   *with_live_parent.mutable_parent_host() = GetHost(0).registry->GetHost();

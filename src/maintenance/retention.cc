@@ -142,7 +142,7 @@ absl::StatusOr<std::vector<std::string>> Retention::ListExpiredForks(int64_t now
 }
 
 // A fork for which this is false stays so: only a running clone can commit a result.
-absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
+absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) {
   if (!fork.IsCommitted()) return false;
   const auto is_uncollected = [](const proto::MemberRecord& member) {
     return member.has_result() && !member.result().is_collected();
@@ -151,7 +151,25 @@ absl::StatusOr<bool> Retention::IsInUse(const ForkState& fork) const {
       std::ranges::any_of(fork.members, is_uncollected)) {
     return true;
   }
+  FF_ASSIGN_OR_RETURN(const bool may_await_host, MayAwaitQueueHost(fork.record));
+  if (may_await_host) return true;
   return MayHoldHandle(fork);
+}
+
+// A job that has lost its queue waits for its daemon, and then takes a missing fork for a removal.
+absl::StatusOr<bool> Retention::MayAwaitQueueHost(const proto::ForkRecord& record) {
+  if (!record.is_elastic() || !record.has_task_queue_host() || IsKilledByRequest(record) ||
+      record.task_outcome() != proto::ForkRecord::NO_TASK_OUTCOME) {
+    return false;
+  }
+  const std::string& name = record.task_queue_host().name();
+  const absl::Status status = context_.hosts.FindKnownHost(name, GetEtcdDeadline()).status();
+  if (absl::IsNotFound(status)) return false;  // After `flockfork forget`.
+  FF_RETURN_IF_ERROR(status);
+  if (!context_.hosts.FindLiveHost(name, GetEtcdDeadline()).ok()) {
+    last_down_times_[name] = Clock::now();
+  }
+  return last_down_times_.contains(name) && Clock::now() < last_down_times_.at(name) + kMinAge;
 }
 
 // A parent outlives its daemon and its host's lease, so only its host can tell that it has ended.

@@ -40,7 +40,8 @@ class Retention {
   // Returns RUNNING also if `host` does not answer.
   OwnerState ReadOwnerState(const proto::HostReference& host,
                             const proto::ForkRecord& record) const;
-  absl::StatusOr<bool> IsInUse(const ForkState& fork) const;
+  absl::StatusOr<bool> IsInUse(const ForkState& fork);
+  absl::StatusOr<bool> MayAwaitQueueHost(const proto::ForkRecord& record);
   absl::StatusOr<bool> MayHoldHandle(const ForkState& fork) const;
 
   const HostContext& context_;
@@ -48,6 +49,7 @@ class Retention {
   // Expired forks that were in use, each with the value of check_count_ at its last check.
   absl::flat_hash_map<std::string, uint64_t> kept_forks_;
   absl::flat_hash_map<std::string, TimePoint> host_loss_times_;  // By fork ID.
+  absl::flat_hash_map<std::string, TimePoint> last_down_times_;  // By host name.
   absl::flat_hash_set<std::string> decided_failed_fork_ids_;
   uint64_t check_count_ = 0;
   TimePoint next_compaction_time_;

@@ -21,6 +21,10 @@ constexpr double kFixedCostBytes = 64 << 10;
 constexpr Duration kPrefetchTime = 30ms;
 constexpr int64_t kMaxPrefetchCount = 128;
 constexpr uint64_t kMaxPrefetchBytes = 4 << 20;
+// Beyond this many tasks that wait for another worker, the one on which they have crashed idles.
+constexpr size_t kMaxSkippedTaskCount = 8;
+constexpr Duration kMinOtherWorkerTimeout = 10s;
+constexpr Duration kFirstOtherWorkerTimeout = 120s;  // Before any task has finished.
 
 }  // namespace
 
@@ -91,6 +95,10 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::FailRun(WorkerId worker_id
   Task& task = tasks_.at(task_id);
   if (is_returned) --task.run_count;
   if (failure == RunFailure::kSuspected) task.is_exclusive = true;
+  if (failure == RunFailure::kCrashed) {
+    task.crashed_worker_ids.push_back(worker_id);
+    task.last_crash_time = next_selection_time_;
+  }
   const bool is_last_crash =
       failure == RunFailure::kCrashed && ++task.crash_count >= workers_.at(worker_id).max_attempts;
   if (is_last_crash || failure == RunFailure::kFatal) return FinishTask(task_id, *run);
@@ -151,11 +159,40 @@ TimePoint TaskScheduler::StartRuns(const OutputBacklog& backlog, TimePoint now) 
     if (repeats_slow_runs_) SelectRepeats(backlog, now);
   }
   StartRepeats(urgent_repeats_, now);
-  while (!pending_ids_.empty() && HasOutputSpace(GetNextPendingId(), backlog) &&
-         TryStartRun(GetNextPendingId(), Eligibility::kAnyWithPrefetch, now)) {
-  }
+  StartPendingTasks(backlog, now);
   StartRepeats(optional_repeats_, now);
   return running_ids_.empty() ? TimePoint::max() : next_selection_time_;
+}
+
+bool TaskScheduler::AwaitsOtherWorker(const Task& task, TimePoint now) const {
+  if (task.crashed_worker_ids.empty()) return false;
+  // The other workers can hang.
+  const KindStatistics& statistics = statistics_.at(task.task_class.kind);
+  const Duration timeout =
+      statistics.samples.empty()
+          ? kFirstOtherWorkerTimeout
+          : std::max(kMinOtherWorkerTimeout, 4 * statistics.median.turnaround_time);
+  const auto is_other_worker = [&task](const auto& entry) {
+    return entry.second.slot_count > 0 &&
+           std::ranges::count(task.crashed_worker_ids, entry.first) == 0;
+  };
+  return now < task.last_crash_time + timeout &&
+         std::any_of(workers_.begin(), workers_.end(), is_other_worker);
+}
+
+void TaskScheduler::StartPendingTasks(const OutputBacklog& backlog, TimePoint now) {
+  size_t skipped_count = 0;
+  for (const absl::btree_set<uint64_t>* task_ids : {&urgent_ids_, &pending_ids_}) {
+    for (auto entry = task_ids->begin(); entry != task_ids->end();) {
+      const uint64_t task_id = *entry;
+      if (!HasOutputSpace(task_id, backlog)) return;
+      if (!TryStartRun(task_id, Eligibility::kAnyWithPrefetch, now) &&
+          (!AwaitsOtherWorker(tasks_.at(task_id), now) || ++skipped_count > kMaxSkippedTaskCount)) {
+        return;
+      }
+      entry = task_ids->upper_bound(task_id);
+    }
+  }
 }
 
 bool TaskScheduler::HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const {
@@ -194,8 +231,11 @@ bool TaskScheduler::TryStartRun(uint64_t task_id, Eligibility eligibility, TimeP
   const Task& task = tasks_.at(task_id);
   // If the input or the consumer limits the job, packing leaves whole workers idle for dismissal.
   const bool should_pack = is_pool_contended_ && !IsInLastRound() && task.run_count == 0;
+  // The cause of a crash can be its host, such as a missing mount.
+  const bool awaits_other_worker = AwaitsOtherWorker(task, now);
   std::optional<std::tuple<bool, bool, size_t, WorkerId>> best;
   for (const auto& [worker_id, worker] : workers_) {
+    if (awaits_other_worker && std::ranges::count(task.crashed_worker_ids, worker_id) > 0) continue;
     const size_t run_count = worker.runs.size();
     const bool is_full = run_count >= worker.slot_count;
     const std::tuple rank(is_full, worker.is_slow, should_pack && !is_full ? 0 : run_count,

@@ -132,6 +132,8 @@ class TaskScheduler {
     uint32_t crash_count = 0;
     bool is_exclusive = false;
     std::vector<WorkerId> worker_ids;  // Of the current runs, oldest first.
+    std::vector<WorkerId> crashed_worker_ids;
+    TimePoint last_crash_time;
   };
 
   struct Worker {
@@ -163,12 +165,12 @@ class TaskScheduler {
   std::optional<TaskRun> EndRun(WorkerId worker_id, uint64_t task_id, RunOutcome outcome);
   FinalRun FinishTask(uint64_t task_id, const TaskRun& run);
 
-  uint64_t GetNextPendingId() const {
-    return *(urgent_ids_.empty() ? pending_ids_ : urgent_ids_).begin();
-  }
   bool IsInLastRound() const { return is_closed_ && pending_ids_.size() <= running_ids_.size(); }
   bool HasUsefulRun(WorkerId worker_id) const;
   bool IsEligible(const Worker& worker, const Task& task, Eligibility eligibility) const;
+  // Whether `task` has crashed recently, and a worker on which it has not claims tasks.
+  bool AwaitsOtherWorker(const Task& task, TimePoint now) const;
+  void StartPendingTasks(const OutputBacklog& backlog, TimePoint now);
   bool TryStartRun(uint64_t task_id, Eligibility eligibility, TimePoint now);
   bool HasOutputSpace(uint64_t task_id, const OutputBacklog& backlog) const;
 

@@ -120,5 +120,20 @@ TEST_F(SizingTest, StalledInputFreesAllWorkersButOne) {
   EXPECT_THAT(scheduler_.SelectSurplusWorkers(now_ + 1s), ElementsAre(0, 1));
 }
 
+TEST_F(SizingTest, CrashedTaskWaitsForAnotherWorkerWithoutBlockingLaterTasks) {
+  StartJob(/*worker_count=*/2, /*task_count=*/3);
+  scheduler_.FailRun(/*worker_id=*/0, /*task_id=*/0, RunFailure::kCrashed);
+  scheduler_.StartRuns({}, now_);
+  EXPECT_TRUE(scheduler_.CompleteRun(/*worker_id=*/0, /*task_id=*/2, 1s, /*output_bytes=*/1, now_));
+  CompleteFirstRun(/*worker_id=*/1, 1s);
+  EXPECT_FALSE(scheduler_.HasRuns(/*worker_id=*/0));
+  EXPECT_TRUE(scheduler_.HasRuns(/*worker_id=*/1));
+
+  // It has now crashed on every worker.
+  scheduler_.FailRun(/*worker_id=*/1, /*task_id=*/0, RunFailure::kCrashed);
+  scheduler_.StartRuns({}, now_);
+  EXPECT_TRUE(scheduler_.FailRun(/*worker_id=*/0, /*task_id=*/0, RunFailure::kCrashed));
+}
+
 }  // namespace
 }  // namespace flockfork

@@ -279,6 +279,21 @@ TEST_F(RestartSchedulerTest, ReleasesTheCloneOnAnotherHostAfterItsAssignment) {
   EXPECT_GT(io_.last_releases["host3"].assignment_revision(), io_.last_restart.known_revision);
 }
 
+TEST_F(RestartSchedulerTest, LastAttemptOfAnElasticCloneAvoidsItsFailedHostsIfItCan) {
+  for (const int host_count : {5, 4}) {
+    io_.state = MakeCommittedState(/*clone_count=*/2);
+    io_.state.record.set_is_elastic(true);
+    io_.host_count = host_count;
+    coordinator_.reset();
+    for (int attempt = 1; attempt < 3; ++attempt) {
+      RecordExit(1, "exited with status 1");
+      AdvanceTime(1s);
+    }
+    EXPECT_EQ(io_.last_restart.placement.excluded_hosts.contains("host1"), host_count == 5);
+    EXPECT_EQ(GetMember(1).host().name() == "host4", host_count == 5);
+  }
+}
+
 TEST_F(RestartSchedulerTest, ClonesThatAreLostTogetherShareOneRound) {
   constexpr int kCloneCount = 40;
   io_.state = MakeCommittedState(kCloneCount);

@@ -13,6 +13,18 @@ constexpr Duration kRestoreTimeout = 3s;
 constexpr Duration kAssignmentTimeout = 3s;
 constexpr Duration kRoundRetryDelay = 250ms;
 
+// Returns the hosts on which `clone` has exited with an error, if it has only one attempt left.
+std::vector<std::string> ListHostsToAvoid(const proto::MemberRecord& clone, uint32_t max_attempts) {
+  std::vector<std::string> host_names;
+  uint32_t counted_attempt_count = 0;
+  for (const proto::EarlierAttempt& attempt : clone.earlier_attempts()) {
+    if (attempt.is_preempted() || attempt.is_task_crash()) continue;
+    ++counted_attempt_count;
+    if (attempt.failure_reason().starts_with("exited")) host_names.push_back(attempt.host_name());
+  }
+  return counted_attempt_count + 1 >= max_attempts ? host_names : std::vector<std::string>();
+}
+
 }  // namespace
 
 CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& options,
@@ -61,6 +73,19 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
     for (const auto& earlier : state.members[id.clone_id].earlier_attempts()) {
       request.placement.last_resort_hosts.insert(earlier.host_name());
     }
+  }
+  // A worker exits if its host lacks a mount, so its last attempt waits for a busy host instead.
+  PlacementRequest strict_placement = request.placement;
+  for (const auto& [id, start_time] : unplaced_since_) {
+    for (const std::string& host_name :
+         ListHostsToAvoid(state.members[id.clone_id], state.record.max_attempts())) {
+      strict_placement.excluded_hosts.insert(host_name);
+    }
+  }
+  if (state.record.is_elastic() &&
+      strict_placement.excluded_hosts != request.placement.excluded_hosts &&
+      io_.CountUsableHosts(strict_placement) > 0) {
+    request.placement = std::move(strict_placement);
   }
   io_.StartRestart(std::move(request),
                    std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
