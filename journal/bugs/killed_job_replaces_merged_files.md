@@ -13,7 +13,9 @@ The scripts `bowtie2` and `hisat2` need no merged file, so theirs follow the com
 The backups were first kept beside the merged files, with an empty directory for an absent one. A tester (a model) of this change found that a wrapper's
 `rmdir` of that directory then failed, and that its `mv` or `tar` kept the earlier run's files. They are now beside the output, which has a hidden entry anyway.
 The same tester found that a restored file kept the index that the failed wrapper had made, which is now deleted.
-A job with its own wrapper script cannot restore a file if its output is a stream, in S3 or on another file system.
+If the output was a stream, in S3 or on another file system, there was then no backup. The earlier file is now copied in that case, beside the output or into `TMPDIR`,
+which costs its size. A link there would be cheaper, but would open it to users who cannot enter its directory. Without space, the link is beside the file after all.
+`test_failed_wrapper_restores_a_merged_file_far_from_the_output` shows it.
 
 The first version sent the record of such a file only after the previous update was stored, so a stopped `map` could leave it unknown to `kill`.
 A hard link to the *new* file would have pinned its inode more simply, but `gzip` refuses a file with two links.

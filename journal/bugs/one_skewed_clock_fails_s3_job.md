@@ -4,8 +4,9 @@ Found by a tester (a model), area `storage`.
 
 **Symptom.** If S3 rejects one clone host's requests with RequestTimeTooSkewed, the whole job fails, and the message blames the credentials. The proxy gives that reply to host2.
 
-**Cause.** By reading, in `storage/s3_request.cc`.
+**Cause.** Every status 403 was final for all hosts.
 
-**Open.** No fix has been attempted.
+**Fix.** `RequestTimeTooSkewed` is a fault of the host, so its worker returns the task and leaves, and the message names the clock. The reply to HEAD has no code,
+and read as an absent object; there the `Date` header decides, which has no test.
 
-**Test.** `tests/known_bugs/jobs/one_skewed_clock_fails_s3_job.sh`, an expected failure.
+**Test.** `test_skewed_clock_of_one_host_costs_only_its_tasks`, `test_skewed_clock_of_the_submitter_is_named`.

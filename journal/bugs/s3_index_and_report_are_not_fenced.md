@@ -23,7 +23,7 @@ output is not published.
 | DELETE with `If-Match` | MinIO ignores the condition |
 | Leaving the placeholder of a name that the job does not publish | htslib prefers a `.csi` to the new `.bai` |
 
-So one DELETE remains, for such a placeholder, after the commit. On MinIO, a late one can remove an object that somebody has given that name since, as `test_late_deletion_spares_a_later_index` shows. It cannot touch the job's own
+So one DELETE remains, for such a placeholder, after the commit. It [expires](late_s3_deletion_removes_later_index.md), and cannot touch the job's own
 objects. A missing `s3:DeleteObject` would show only after the commit, so the job first deletes an absent key beside the index.
 
 An old index whose HEAD is denied stayed silently. If another name gives status 404, the denial is real, and the job now tries to delete it.

@@ -52,6 +52,12 @@ absl::StatusOr<std::filesystem::path> FindProgram(const std::string& name) {
 
 absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments,
                                        std::string_view input) {
+  FF_ASSIGN_OR_RETURN(const StartedProgram program, StartProgram(arguments, input));
+  return WaitForProgram(program);
+}
+
+absl::StatusOr<StartedProgram> StartProgram(const std::vector<std::string>& arguments,
+                                            std::string_view input) {
   FF_ASSIGN_OR_RETURN(const std::filesystem::path program, FindProgram(arguments.at(0)));
   // Unlike pipes, memory files cannot fill up and deadlock the two processes.
   std::array<UniqueFd, 3> streams;
@@ -71,15 +77,19 @@ absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments
                                        MakeArgumentPointers(arguments).data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return absl::ErrnoToStatus(error_number, program.string());
+  return StartedProgram{pid, absl::StrJoin(arguments, " "), std::move(streams)};
+}
 
+absl::StatusOr<std::string> WaitForProgram(const StartedProgram& program) {
+  const auto& [pid, command, streams] = program;
   int wait_status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)) < 0) {
-    return MakeErrnoError("waitpid for %s failed", program.string());
+    return MakeErrnoError("waitpid for `%s` failed", command);
   }
   if (wait_status == 0) return ReadTextFile(GetFdPath(streams[STDOUT_FILENO]));
   FF_ASSIGN_OR_RETURN(const std::string errors, ReadTextFile(GetFdPath(streams[STDERR_FILENO])));
-  return absl::UnknownError(absl::StrFormat("`%s` failed: %s", absl::StrJoin(arguments, " "),
-                                            absl::StripAsciiWhitespace(errors)));
+  return absl::UnknownError(
+      absl::StrFormat("`%s` failed: %s", command, absl::StripAsciiWhitespace(errors)));
 }
 
 absl::Status ExecuteProgram(const std::vector<std::string>& arguments) {

@@ -1,12 +1,16 @@
 // Runs other programs. Never uses a shell, so arguments need no quoting.
 #pragma once
 
+#include <sys/types.h>
+
+#include <array>
 #include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
+#include "base/unique_fd.h"
 
 namespace flockfork {
 
@@ -18,6 +22,16 @@ absl::StatusOr<std::filesystem::path> FindProgram(const std::string& name);
 // exit status gives an error that contains the standard error output. Thread-safe.
 absl::StatusOr<std::string> RunProgram(const std::vector<std::string>& arguments,
                                        std::string_view input = {});
+
+// The two halves of RunProgram.
+struct StartedProgram {
+  pid_t pid = 0;
+  std::string command;
+  std::array<UniqueFd, 3> streams;
+};
+absl::StatusOr<StartedProgram> StartProgram(const std::vector<std::string>& arguments,
+                                            std::string_view input);
+absl::StatusOr<std::string> WaitForProgram(const StartedProgram& program);
 
 // Replaces this process with `arguments`, searching PATH. Returns only an error.
 absl::Status ExecuteProgram(const std::vector<std::string>& arguments);

@@ -1,13 +1,81 @@
 #include "output/file_backup.h"
 
+#include <fcntl.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+
+#include "base/spool_file.h"
 #include "output/output_path.h"
 
 namespace flockfork {
+namespace {
 
-void CreateBackup(const std::filesystem::path& path, const std::filesystem::path& backup_path) {
-  if (link(path.c_str(), backup_path.c_str()) != 0) rename(path.c_str(), backup_path.c_str());
+constexpr char kCopyExtension[] = ".copy";
+
+bool LinkOrMoveFile(const std::filesystem::path& path, const std::filesystem::path& new_path) {
+  return link(path.c_str(), new_path.c_str()) == 0 || rename(path.c_str(), new_path.c_str()) == 0;
+}
+
+// The copy has the file's times. Only its owner can read it, unless `metadata_path` exists.
+absl::Status CopyFile(const std::filesystem::path& path, const std::filesystem::path& copy_path,
+                      const std::filesystem::path& metadata_path = {}) {
+  constexpr size_t kChunkBytes = size_t{1} << 30;
+  const UniqueFd source(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat file {};
+  if (!source.IsValid() || fstat(source.Get(), &file) != 0) {
+    return MakeErrnoError("cannot read %s", path.native());
+  }
+  const UniqueFd target(
+      open(copy_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!target.IsValid()) return MakeErrnoError("cannot create %s", copy_path.native());
+  absl::Status status = CheckSpoolSpace(target.Get(), file.st_size);
+  for (ssize_t byte_count = 1; status.ok() && byte_count != 0;) {
+    byte_count = TEMP_FAILURE_RETRY(sendfile(target.Get(), source.Get(), nullptr, kChunkBytes));
+    if (byte_count < 0 || (byte_count == 0 && fsync(target.Get()) != 0)) {
+      status = MakeErrnoError("cannot write %s", copy_path.native());
+    }
+  }
+  if (!metadata_path.empty()) CopyMetadata(metadata_path, target.Get()).IgnoreError();
+  futimens(target.Get(), std::array{file.st_atim, file.st_mtim}.data());
+  if (!status.ok()) unlink(copy_path.c_str());
+  return status;
+}
+
+absl::Status MoveBackup(const std::filesystem::path& backup_path,
+                        const std::filesystem::path& path) {
+  if (backup_path.extension() != kCopyExtension) {
+    return ReplaceFile(backup_path, path, ListIndexPaths(path));
+  }
+  const std::filesystem::path temporary_path = path.parent_path() / GenerateHiddenName();
+  // The new file has the metadata of the earlier one.
+  FF_RETURN_IF_ERROR(CopyFile(backup_path, temporary_path, /*metadata_path=*/path));
+  absl::Status status = ReplaceFile(temporary_path, path, ListIndexPaths(path));
+  unlink(temporary_path.c_str());
+  return status;
+}
+
+}  // namespace
+
+absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,
+                          const std::function<void(const std::filesystem::path&)>& record_path) {
+  const auto select_path = [&](const std::filesystem::path& parent, const char* extension = "") {
+    std::filesystem::path backup_path = parent / (GenerateHiddenName() + extension);
+    record_path(backup_path);
+    return backup_path;
+  };
+  // A link in TMPDIR would open the file to users who cannot enter its directory.
+  if (!directory.empty() && LinkOrMoveFile(path, select_path(directory))) return absl::OkStatus();
+  std::error_code error;
+  const std::filesystem::path copy_directory =
+      directory.empty() ? absolute(std::filesystem::temp_directory_path(error), error) : directory;
+  if ((!error && CopyFile(path, select_path(copy_directory, kCopyExtension)).ok()) ||
+      LinkOrMoveFile(path, select_path(path.parent_path()))) {
+    return absl::OkStatus();
+  }
+  return MakeErrnoError("cannot keep a backup of %s", path.native());
 }
 
 absl::Status RestoreBackup(const std::filesystem::path& path,
@@ -23,7 +91,7 @@ absl::Status RestoreBackup(const std::filesystem::path& path,
     }
   } else if (!backup_path.empty() && (is_new || !file.ok()) &&
              !absl::IsNotFound(ReadCurrentStatus(backup_path).status())) {
-    const absl::Status status = ReplaceFile(backup_path, path, ListIndexPaths(path));
+    const absl::Status status = MoveBackup(backup_path, path);
     if (!absl::IsNotFound(status)) FF_RETURN_IF_ERROR(status);
   }
   return DeleteBackup(backup_path);

@@ -2,14 +2,17 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/status.h"
 #include "output/file_identity.h"
 
 namespace flockfork {
 
-// Keeps the file at `path` under the unused `backup_path`, if that is on its file system.
-void CreateBackup(const std::filesystem::path& path, const std::filesystem::path& backup_path);
+// Keeps the file at `path` under a hidden name in `directory`, or in TMPDIR if that is empty. If
+// there is no space for a copy, it keeps it beside `path`. Passes each name to `record_path` first.
+absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,
+                          const std::function<void(const std::filesystem::path&)>& record_path);
 
 // Moves the backup to `path`, unless that has another file than that of `new_identity`, and else
 // deletes it. Does nothing without one. An empty `backup_path` says that `path` was absent.

@@ -63,8 +63,9 @@ TEST_F(OutputPathTest, RepeatedRenameMovesEarlierFileOnce) {
 }
 
 TEST_F(OutputPathTest, BackupDoesNotReplaceLaterFile) {
-  const std::string backup_path = path_ + ".backup";
-  CreateBackup(path_, backup_path);
+  std::string backup_path;
+  ASSERT_OK(
+      CreateBackup(path_, directory_.GetPath(), [&](const auto& path) { backup_path = path; }));
   ASSERT_OK(ReplaceFile(temporary_path_, path_, {}));
   ASSERT_OK(RestoreBackup(path_, backup_path, /*new_identity=*/{1, 1}));
   EXPECT_EQ(GetValue(ReadTextFile(path_)), "new");

@@ -2,11 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
+#include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/subprocess.h"
 #include "base/text_file.h"
 #include "storage/aws_profile.h"
 #include "storage/url.h"
@@ -17,6 +18,17 @@ namespace {
 // A task keeps the keys with which it was queued, so they are renewed early.
 constexpr absl::Duration kRenewalMargin = absl::Minutes(15);
 constexpr absl::Duration kMinRenewalInterval = absl::Seconds(1);
+// From the start of a renewal, how long callers wait for it with valid and with expired keys.
+constexpr absl::Duration kRenewalWaitTimeout = absl::Seconds(2);
+constexpr absl::Duration kExpiredRenewalWaitTimeout = absl::Seconds(15);
+constexpr absl::Duration kRenewalTimeout = absl::Minutes(2);
+constexpr absl::Duration kRenewalPollInterval = absl::Milliseconds(5);
+
+// Also true for the child of another process, as in the cleanup process.
+bool HasExited(pid_t pid) {
+  siginfo_t info{};
+  return waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
+}
 
 // These values become parts of a request's headers.
 absl::Status CheckS3Settings(const proto::StorageCredentials& credentials) {
@@ -79,9 +91,32 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> CredentialSource::Load(
 
 proto::StorageCredentials CredentialSource::GetCredentials() {
   const absl::MutexLock lock(&mutex_);
-  // After a failure, the old keys serve until the server reports their expiry.
-  if (absl::Now() >= renewal_time_) RunCredentialProcess().IgnoreError();
+  if (renewal_.has_value()) RenewKeys();  // Its keys can be old by now.
+  if (!renewal_.has_value() && absl::Now() >= renewal_time_) RenewKeys();
   return credentials_;
+}
+
+// After a failure, the old keys serve until the server reports their expiry.
+void CredentialSource::RenewKeys() {
+  if (!renewal_.has_value()) {
+    renewal_start_time_ = absl::Now();
+    absl::StatusOr<StartedProgram> program = StartProgram({"sh"}, process_command_);
+    if (!program.ok()) return UpdateKeys(program.status()).IgnoreError();
+    renewal_ = *std::move(program);
+  }
+  const absl::Duration timeout =
+      absl::Now() < expiry_time_ ? kRenewalWaitTimeout : kExpiredRenewalWaitTimeout;
+  while (!HasExited(renewal_->pid) && absl::Now() < renewal_start_time_ + timeout) {
+    absl::SleepFor(kRenewalPollInterval);
+  }
+  if (!HasExited(renewal_->pid)) {
+    if (absl::Now() < renewal_start_time_ + kRenewalTimeout) return;
+    kill(renewal_->pid, SIGKILL);
+  }
+  const absl::StatusOr<std::string> output = WaitForProgram(*renewal_);
+  renewal_.reset();
+  // A command that fails slowly must not delay every call.
+  if (!UpdateKeys(output).ok()) renewal_time_ = absl::Now() + kMinRenewalInterval;
 }
 
 absl::Status CredentialSource::LoadS3Settings() {
@@ -101,7 +136,10 @@ absl::Status CredentialSource::LoadS3Settings() {
         "`credential_process = aws configure export-credentials --profile NAME`");
   } else if (profile.contains("credential_process") && !profile.contains("aws_access_key_id")) {
     process_command_ = profile["credential_process"];
-    return AddContext(RunCredentialProcess(), "the AWS profile's credential_process failed");
+    renewal_start_time_ = absl::Now();
+    // As an argument, the command would appear in an error's message.
+    return AddContext(UpdateKeys(RunProgram({"sh"}, process_command_)),
+                      "the AWS profile's credential_process failed");
   } else {
     credentials_.set_access_key_id(profile["aws_access_key_id"]);
     credentials_.set_secret_access_key(profile["aws_secret_access_key"]);
@@ -110,11 +148,8 @@ absl::Status CredentialSource::LoadS3Settings() {
   return CheckS3Settings(credentials_);
 }
 
-absl::Status CredentialSource::RunCredentialProcess() {
-  // As an argument, the command would appear in an error's message.
-  const absl::StatusOr<std::string> output = RunProgram({"sh"}, process_command_);
-  const absl::Time now = absl::Now();
-  renewal_time_ = now + kMinRenewalInterval;
+absl::Status CredentialSource::UpdateKeys(const absl::StatusOr<std::string>& output) {
+  renewal_time_ = renewal_start_time_ + kMinRenewalInterval;
   FF_RETURN_IF_ERROR(output.status());
   const auto reply = nlohmann::json::parse(*output, nullptr, /*allow_exceptions=*/false);
   proto::StorageCredentials credentials = credentials_;
@@ -126,11 +161,10 @@ absl::Status CredentialSource::RunCredentialProcess() {
   }
   FF_RETURN_IF_ERROR(CheckS3Settings(credentials));
   credentials_ = std::move(credentials);
-  absl::Time expiry_time;
-  if (absl::ParseTime(absl::RFC3339_full, GetJsonText(reply, "Expiration"), &expiry_time,
+  if (absl::ParseTime(absl::RFC3339_full, GetJsonText(reply, "Expiration"), &expiry_time_,
                       nullptr)) {
-    renewal_time_ =
-        std::max(renewal_time_, expiry_time - std::min(kRenewalMargin, (expiry_time - now) / 2));
+    const absl::Duration lifetime = expiry_time_ - renewal_start_time_;
+    renewal_time_ = std::max(renewal_time_, expiry_time_ - std::min(kRenewalMargin, lifetime / 2));
   } else {
     renewal_time_ = absl::InfiniteFuture();
   }

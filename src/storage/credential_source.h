@@ -4,10 +4,12 @@
 #include <absl/time/time.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "base/subprocess.h"
 #include "proto/storage.pb.h"
 
 namespace flockfork {
@@ -28,17 +30,25 @@ class CredentialSource {
   explicit CredentialSource(proto::StorageCredentials credentials = {})
       : credentials_(std::move(credentials)) {}
 
-  // Runs credential_process again if its keys are about to expire.
+  // Runs credential_process again if its keys are about to expire. Waits for it briefly, and
+  // otherwise returns the earlier keys.
   proto::StorageCredentials GetCredentials();
 
  private:
   absl::Status LoadS3Settings() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status RunCredentialProcess() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RenewKeys() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // `output` is that of credential_process.
+  absl::Status UpdateKeys(const absl::StatusOr<std::string>& output)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   absl::Mutex mutex_;
   proto::StorageCredentials credentials_ ABSL_GUARDED_BY(mutex_);
   std::string process_command_ ABSL_GUARDED_BY(mutex_);
   absl::Time renewal_time_ ABSL_GUARDED_BY(mutex_) = absl::InfiniteFuture();
+  absl::Time expiry_time_ ABSL_GUARDED_BY(mutex_);
+  // No thread waits for it, since the job's process must have one thread when it forks.
+  std::optional<StartedProgram> renewal_ ABSL_GUARDED_BY(mutex_);
+  absl::Time renewal_start_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

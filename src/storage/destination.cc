@@ -122,8 +122,8 @@ absl::Status RepairUpload(const proto::Destination& destination,
 
 absl::Status CommitUpload(const proto::Destination& destination,
                           std::vector<proto::PartReceipt> parts, const PartLoader& load_part,
-                          const StorageAccess& access) {
-  const std::unique_ptr<DestinationStorage> storage = OpenS3Output(destination, access);
+                          const StorageAccess& access, const std::string& condition) {
+  const std::unique_ptr<DestinationStorage> storage = OpenS3Output(destination, access, condition);
   if (parts.empty()) {  // An upload needs a part.
     FF_ASSIGN_OR_RETURN(*parts.emplace_back().mutable_etag(), storage->WritePart(0, 0, ""));
   }
@@ -199,14 +199,16 @@ absl::Status RepairParts(const proto::Destination& destination,
 
 absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
-                               const StorageAccess& access, const PartLoader& load_part) {
+                               const StorageAccess& access, const PartLoader& load_part,
+                               const std::string& condition) {
   for (size_t part_index = 0; part_index < parts.size(); ++part_index) {
     FF_CHECK(parts[part_index].part_index() == part_index);
   }
   if (parts.empty()) FF_RETURN_IF_ERROR(CheckFormat(destination, ""));
   if (!destination.has_s3_upload()) return OpenSharedOutput(destination)->CommitParts(parts, index);
   return FinishDestination(
-      CommitUpload(destination, {parts.begin(), parts.end()}, load_part, access), destination);
+      CommitUpload(destination, {parts.begin(), parts.end()}, load_part, access, condition),
+      destination);
 }
 
 absl::Status AbortDestination(const proto::Destination& destination, const StorageAccess& access) {

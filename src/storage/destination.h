@@ -67,10 +67,12 @@ absl::Status SealDestination(proto::Destination& destination);
 // Publishes the output. `parts` has all parts in their order, and is empty for an empty output. For
 // a file, it first deletes the earlier indexes, and then publishes `index`; an object needs
 // FileStager for that. With `load_part`, it repairs an upload. After an error, only
-// FenceDestination tells whether the output is published.
+// FenceDestination tells whether the output is published. An upload's `condition` is a header such
+// as If-Match, whose refusal gives AlreadyExists.
 absl::Status CommitDestination(const proto::Destination& destination,
                                std::span<const proto::PartReceipt> parts, const OutputIndex& index,
-                               const StorageAccess& access, const PartLoader& load_part = {});
+                               const StorageAccess& access, const PartLoader& load_part = {},
+                               const std::string& condition = "");
 
 // Deletes the parts, and makes later writes and commits fail. Does nothing after a commit.
 absl::Status AbortDestination(const proto::Destination& destination, const StorageAccess& access);

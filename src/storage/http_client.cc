@@ -7,9 +7,11 @@
 #include <netdb.h>
 
 #include <array>
+#include <set>
 
 #include "base/random.h"
 #include "base/sleep.h"
+#include "base/unique_fd.h"
 #include "storage/curl_library.h"
 #include "storage/url.h"
 
@@ -31,7 +33,8 @@ constexpr CurlLong kMaxRedirectCount = 10;
 
 struct ClientState {
   absl::Mutex mutex;
-  std::vector<CURL*> idle_handles ABSL_GUARDED_BY(mutex);  // Each keeps its connection open.
+  std::vector<CURL*> idle_handles ABSL_GUARDED_BY(mutex);        // Each keeps its connection open.
+  std::set<std::string> reached_origins ABSL_GUARDED_BY(mutex);  // Their servers have answered.
   std::string certificate_path;
   std::string pool_address_prefix;
   std::function<int()> create_pool_socket;
@@ -58,13 +61,38 @@ bool IsInterruption(CURLcode code) {
          code == CURLE_RECV_ERROR || code == CURLE_HTTP2 || code == CURLE_HTTP2_STREAM;
 }
 
-curl_socket_t CreateSocket(void* /*context*/, curlsocktype /*purpose*/, curl_sockaddr* address) {
+// Returns the scheme and the authority.
+std::string GetOrigin(const std::string& url) {
+  return url.substr(0, url.find_first_of("/?#", url.find("//") + 2));
+}
+
+void RecordReachedServer(const std::string& url) {
+  ClientState& state = GetClientState();
+  const absl::MutexLock lock(&state.mutex);
+  state.reached_origins.insert(GetOrigin(url));
+}
+
+bool HasReachedServer(const std::string& url) {
+  ClientState& state = GetClientState();
+  const absl::MutexLock lock(&state.mutex);
+  return state.reached_origins.contains(GetOrigin(url));
+}
+
+// Sends no packet.
+bool HasRoute(const curl_sockaddr& address) {
+  const UniqueFd fd(socket(address.family, SOCK_DGRAM | SOCK_CLOEXEC, /*protocol=*/0));
+  return connect(fd.Get(), &address.addr, address.addrlen) == 0;
+}
+
+// `context` is a bool, which it sets if this host has a route to `address`.
+curl_socket_t CreateSocket(void* context, curlsocktype /*purpose*/, curl_sockaddr* address) {
   const ClientState& state = GetClientState();
   std::array<char, NI_MAXHOST> text{};
   getnameinfo(&address->addr, address->addrlen, text.data(), text.size(), nullptr, 0,
               NI_NUMERICHOST);
   const bool is_in_pool = state.create_pool_socket != nullptr &&
                           absl::StartsWith(text.data(), state.pool_address_prefix);
+  *static_cast<bool*>(context) |= is_in_pool || HasRoute(*address);
   return is_in_pool ? state.create_pool_socket()
                     : socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
 }
@@ -109,10 +137,11 @@ class Transfer {
 
   HttpResponse& GetResponse() { return response_; }
 
+  // A router's ICMP message gives the same error number.
   bool HasNoNetwork() const {
     CurlLong error_number = 0;
     curl_.get_info(handle_, CURLINFO_OS_ERRNO, &error_number);
-    return error_number == ENETUNREACH;
+    return error_number == ENETUNREACH && !has_route_;
   }
 
   // libcurl reports this with the code of a broken connection.
@@ -160,7 +189,7 @@ class Transfer {
       AddHeader("Content-Type: application/octet-stream");
     }
     const proto::StorageCredentials& credentials = access_.credentials;
-    if (request_.is_s3 && !credentials.access_key_id().empty()) {
+    if (request_.is_s3 && !request_.is_presigned && !credentials.access_key_id().empty()) {
       SetOption(CURLOPT_AWS_SIGV4, absl::StrCat("aws:amz:", credentials.region(), ":s3").c_str());
       SetOption(CURLOPT_USERNAME, credentials.access_key_id().c_str());
       SetOption(CURLOPT_PASSWORD, credentials.secret_access_key().c_str());
@@ -200,6 +229,7 @@ class Transfer {
   void SetCallbacks() {
     SetOption(CURLOPT_ERRORBUFFER, error_text_.data());
     SetOption(CURLOPT_OPENSOCKETFUNCTION, &CreateSocket);
+    SetOption(CURLOPT_OPENSOCKETDATA, &has_route_);
     SetOption(CURLOPT_HEADERFUNCTION, &ReceiveHeader);
     SetOption(CURLOPT_WRITEFUNCTION, &ReceiveBody);
     SetOption(CURLOPT_XFERINFOFUNCTION, &CheckProgress);
@@ -274,6 +304,7 @@ class Transfer {
   HttpResponse response_;
   curl_off_t sent_bytes_ = 0;
   TimePoint progress_time_ = Clock::now();
+  bool has_route_ = false;
   bool has_final_headers_ = false;
   bool is_complete_ = false;  // The caller needs no further bytes.
 };
@@ -291,6 +322,7 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
     Transfer transfer(*curl, request, access, stall_timeout);
     const CURLcode code = transfer.RunTransfer();
     HttpResponse& response = transfer.GetResponse();
+    if (response.status_code != 0) RecordReachedServer(request.url);
     if (code != CURLE_OK && response.IsSuccess() && response.body_bytes > max_body_bytes) {
       max_body_bytes = response.body_bytes;
       first_failure_time.reset();  // A long download can break several times.
@@ -304,8 +336,8 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
       }
       if (retry_time > kRetryTimeout) return std::move(response);
     } else {
-      const bool is_server_unknown =
-          IsConnectionFailure(code) && (request.is_first_contact || transfer.HasNoNetwork());
+      const bool is_server_unknown = IsConnectionFailure(code) && !HasReachedServer(request.url) &&
+                                     (request.is_first_contact || transfer.HasNoNetwork());
       const Duration retry_timeout = request.is_slow && code == CURLE_ABORTED_BY_CALLBACK
                                          ? kSlowRequestTimeout
                                          : kRetryTimeout;

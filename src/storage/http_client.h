@@ -39,7 +39,8 @@ struct HttpRequest {
   std::vector<std::string> headers;
   std::string_view body;
   bool is_s3 = false;  // Is signed if there are keys, and follows no redirect.
-  // Nothing shows yet that the server exists, so a failure to connect is hardly repeated.
+  bool is_presigned = false;
+  // Unless the server has answered this process before, a failure to connect is hardly repeated.
   bool is_first_contact = false;
   // The server can work for minutes before it answers, so a stall is repeated for 10 minutes.
   bool is_slow = false;

@@ -6,6 +6,7 @@
 #include <openssl/evp.h>
 #include <tinyxml2.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 
@@ -61,8 +62,12 @@ void ParseStoredParts(const std::string& xml, StoredParts& parts) {
 
 class S3Output final : public DestinationStorage {
  public:
-  S3Output(const proto::Destination& destination, const StorageAccess& access)
-      : destination_(destination), upload_(destination.s3_upload()), access_(access) {}
+  S3Output(const proto::Destination& destination, const StorageAccess& access,
+           std::string commit_condition = "")
+      : destination_(destination),
+        upload_(destination.s3_upload()),
+        access_(access),
+        commit_condition_(std::move(commit_condition)) {}
 
   absl::StatusOr<std::string> WritePart(uint32_t part_index, uint64_t offset,
                                         std::string_view bytes) const override {
@@ -87,6 +92,7 @@ class S3Output final : public DestinationStorage {
     const std::string part_list = FormatPartList(parts);
     FF_ASSIGN_OR_RETURN(HttpRequest request, MakeUploadRequest("POST", {}, part_list));
     request.is_slow = true;
+    if (!commit_condition_.empty()) request.headers.push_back(commit_condition_);
     const absl::Status status =
         CallUpload(request, RequireXmlRoot("CompleteMultipartUploadResult")).status();
     if (status.ok()) return status;
@@ -137,7 +143,11 @@ class S3Output final : public DestinationStorage {
     if (code == "NoSuchUpload" || code == "NoSuchKey" || code == "NoSuchBucket") {
       return absl::AbortedError(status.message());
     }
-    return code == "InvalidPart" ? absl::DataLossError(status.message()) : status;
+    if (code == "InvalidPart") return absl::DataLossError(status.message());
+    const bool may_be_refused_condition =
+        !commit_condition_.empty() &&
+        std::ranges::count(std::array{400, 409, 412, 501}, response.status_code) > 0;
+    return may_be_refused_condition ? absl::AlreadyExistsError(status.message()) : status;
   }
 
   absl::StatusOr<HttpResponse> CallUpload(const HttpRequest& request,
@@ -155,6 +165,7 @@ class S3Output final : public DestinationStorage {
   const proto::Destination& destination_;
   const proto::Destination::S3Upload& upload_;
   const StorageAccess& access_;
+  const std::string commit_condition_;
 };
 
 }  // namespace
@@ -181,8 +192,9 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
 }
 
 std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& destination,
-                                                 const StorageAccess& access) {
-  return std::make_unique<S3Output>(destination, access);
+                                                 const StorageAccess& access,
+                                                 const std::string& commit_condition) {
+  return std::make_unique<S3Output>(destination, access, commit_condition);
 }
 
 absl::StatusOr<std::optional<StoredParts>> ListS3Parts(const proto::Destination& destination,

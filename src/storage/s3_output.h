@@ -18,7 +18,8 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
 
 // The result must not outlive the arguments.
 std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& destination,
-                                                 const StorageAccess& access);
+                                                 const StorageAccess& access,
+                                                 const std::string& commit_condition = "");
 
 // Returns nothing if the server does not tell, as without s3:ListMultipartUploadParts.
 absl::StatusOr<std::optional<StoredParts>> ListS3Parts(const proto::Destination& destination,

@@ -6,6 +6,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/time/clock.h>
 #include <openssl/sha.h>
 #include <tinyxml2.h>
 
@@ -42,12 +43,6 @@ std::string GetBucketUrl(const std::string& bucket, const proto::StorageCredenti
                                         : absl::StrCat("https://", bucket, ".", domain);
 }
 
-std::string HashBody(std::string_view body) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(body.data()), body.size(), digest.data());
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
-}
-
 bool IsTemporaryS3Error(const HttpResponse& response) {
   const std::string code = FindS3ErrorCode(response);
   return code == "InternalError" || code == "SlowDown" || code == "RequestTimeout" ||
@@ -75,6 +70,20 @@ std::string SuggestRemedy(const HttpResponse& response, const std::string& code,
 
 }  // namespace
 
+std::string HashBody(std::string_view body) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(body.data()), body.size(), digest.data());
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
+
+std::string FormatS3Query(const S3Query& query) {
+  std::string text;
+  for (const auto& [name, value] : query) {
+    absl::StrAppend(&text, text.empty() ? "" : "&", name, "=", EncodeUrlPart(value));
+  }
+  return text;
+}
+
 absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::string& url,
                                           const proto::StorageCredentials& credentials,
                                           const S3Query& query, std::string_view body) {
@@ -92,10 +101,7 @@ absl::StatusOr<HttpRequest> MakeS3Request(const std::string& method, const std::
                       .body = body,
                       .is_s3 = true,
                       .is_temporary_error = IsTemporaryS3Error};
-  const char* separator = "?";
-  for (const auto& [name, value] : query) {
-    absl::StrAppend(&request.url, std::exchange(separator, "&"), name, "=", EncodeUrlPart(value));
-  }
+  if (!query.empty()) absl::StrAppend(&request.url, "?", FormatS3Query(query));
   return request;
 }
 
@@ -132,6 +138,20 @@ std::string FindS3ErrorCode(const HttpResponse& response) {
   return FindXmlText(response.body, "Code");
 }
 
+std::optional<absl::Time> ParseServerTime(const HttpResponse& response) {
+  absl::Time time;
+  return absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", response.GetHeader("date"), &time, nullptr)
+             ? std::optional(time)
+             : std::nullopt;
+}
+
+bool HasSkewedClock(const HttpResponse& response) {
+  constexpr absl::Duration kMaxClockSkew = absl::Minutes(15);
+  const absl::Time now = absl::Now();
+  return response.status_code == 403 &&
+         absl::AbsDuration(ParseServerTime(response).value_or(now) - now) >= kMaxClockSkew;
+}
+
 absl::Status CheckS3Response(const HttpResponse& response,
                              const proto::StorageCredentials& credentials) {
   const std::string code = FindS3ErrorCode(response);
@@ -144,6 +164,9 @@ absl::Status CheckS3Response(const HttpResponse& response,
   for (const std::string& secret : {credentials.access_key_id(), credentials.secret_access_key(),
                                     credentials.session_token()}) {
     if (secret.size() >= kMinRedactedBytes) absl::StrReplaceAll({{secret, "..."}}, &cause);
+  }
+  if (code == "RequestTimeTooSkewed" || HasSkewedClock(response)) {
+    return absl::UnavailableError(cause + "; synchronize the clock of the host that has sent it");
   }
   return absl::FailedPreconditionError(cause + SuggestRemedy(response, code, credentials));
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +13,10 @@
 namespace flockfork {
 
 using S3Query = std::map<std::string, std::string>;
+
+// These two return the forms of Signature Version 4.
+std::string FormatS3Query(const S3Query& query);
+std::string HashBody(std::string_view body);
 
 // `url` is s3://BUCKET/KEY. The result refers to `body`. With a "prefix" in `query`, it is a
 // request to the bucket.
@@ -31,6 +38,10 @@ absl::StatusOr<HttpResponse> SendS3Request(HttpRequest request, const ReplyCheck
 
 // Returns a code such as "NoSuchKey", or nothing. A response with status 200 can have one too.
 std::string FindS3ErrorCode(const HttpResponse& response);
+
+std::optional<absl::Time> ParseServerTime(const HttpResponse& response);
+// Whether this host's clock explains a status 403. The reply to HEAD has no error code.
+bool HasSkewedClock(const HttpResponse& response);
 
 // Returns the error in `response` with its remedy, or OK.
 absl::Status CheckS3Response(const HttpResponse& response,

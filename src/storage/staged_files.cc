@@ -8,59 +8,19 @@
 #include "output/file_backup.h"
 #include "output/output_path.h"
 #include "output/path_lock.h"
-#include "storage/uploads/s3_object.h"
+#include "storage/uploads/staged_objects.h"
 #include "storage/url.h"
 
 namespace flockfork {
 namespace {
 
 using proto::StagedFiles;
-using UploadContents = std::map<std::string, std::string>;  // By object ID.
 
 // The cleanup process runs its actions in the order of their keys. This one precedes all paths and
 // object IDs, whose actions delete what it has left.
 constexpr char kResolutionKey[] = "!resolution";
 
-const std::string& GetObjectId(const StagedFiles::Upload& upload) {
-  return upload.destination().s3_upload().object_id();
-}
-
-absl::Status CompleteUpload(const StagedFiles::Upload& upload, const UploadContents& contents,
-                            const StorageAccess& access) {
-  const auto load_part = [&](uint32_t /*part_index*/) -> absl::StatusOr<std::string> {
-    const auto entry = contents.find(GetObjectId(upload));
-    if (entry == contents.end()) return absl::DataLossError("its controller has ended");
-    return entry->second;
-  };
-  return CommitDestination(upload.destination(), {&upload.part(), 1}, {}, access, load_part);
-}
-
-absl::Status RemoveOldIndex(const StagedFiles::OldIndex& index, const StorageAccess& access) {
-  if (!index.has_placeholder()) {
-    // A policy that denies both requests can also hide an absent object.
-    const absl::Status status = DeleteS3Object(index.url(), "", access);
-    return IsHostStorageError(status) ? status : absl::OkStatus();
-  }
-  FF_RETURN_IF_ERROR(AbortDestination(index.backup().destination(), access));
-  FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(index.url(), access));
-  const bool may_be_placeholder =
-      object.state == S3ObjectInfo::kDenied || object.object_id == GetObjectId(index.placeholder());
-  return may_be_placeholder ? DeleteS3Object(index.url(), object.etag, access) : absl::OkStatus();
-}
-
-absl::Status RestoreOldIndex(const StagedFiles::OldIndex& index, const UploadContents& contents,
-                             const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(const bool is_replaced,
-                      FenceDestination(index.placeholder().destination(), access));
-  if (is_replaced && index.backup().has_part()) {
-    const absl::Status status = CompleteUpload(index.backup(), contents, access);
-    // If the server has lost the copy, the placeholder stays, and no later attempt can help.
-    if (!absl::IsDataLoss(status) && !absl::IsAborted(status)) return status;
-  }
-  return AbortDestination(index.backup().destination(), access);
-}
-
-absl::Status RenameStagedFile(const StagedFiles::Rename& file) {
+absl::Status RenameStagedFile(const StagedFiles::Rename& file, const StagedObjects& objects) {
   // Unlike access(2), open(2) makes an NFS client revalidate its cache.
   const auto is_consumed = [&file] {
     return !UniqueFd(open(file.temporary_path().c_str(), O_RDONLY | O_CLOEXEC)).IsValid() &&
@@ -72,18 +32,19 @@ absl::Status RenameStagedFile(const StagedFiles::Rename& file) {
     return RenameKeepingEarlierFile(rename, file.inode(), file.transit_directory());
   }
   if (is_consumed()) return absl::OkStatus();
+  if (objects.HasOutput() && ReadPathVersion(rename.path) != file.earlier_version()) {
+    FF_ASSIGN_OR_RETURN(const bool is_of_later_job, objects.IsOutputReplaced());
+    if (is_of_later_job) return DeleteBackup(rename.temporary_path);
+  }
   const absl::Status status = ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
   return absl::IsNotFound(status) && is_consumed() ? absl::OkStatus() : status;
 }
 
 // The report is the last file, so that it announces all others.
-absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& contents,
+absl::Status PublishInOrder(const StagedFiles& files, const UploadContents* contents,
                             const StorageAccess& access) {
-  if (files.has_index()) FF_RETURN_IF_ERROR(CompleteUpload(files.index(), contents, access));
-  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
-    FF_RETURN_IF_ERROR(
-        AddContext(RemoveOldIndex(index, access), "cannot delete the old index " + index.url()));
-  }
+  const StagedObjects objects(files, contents, access);
+  FF_RETURN_IF_ERROR(objects.PublishIndex());
   for (const StagedFiles::EarlyFile& file : files.early_files()) {
     DeleteBackup(file.backup_path()).IgnoreError();  // The job has succeeded all the same.
   }
@@ -91,15 +52,12 @@ absl::Status PublishInOrder(const StagedFiles& files, const UploadContents& cont
     FF_RETURN_IF_ERROR(MoveEntriesToParent(files.collection_path()));
   }
   for (const StagedFiles::Rename& file : files.renames()) {
-    FF_RETURN_IF_ERROR(RenameStagedFile(file));
+    FF_RETURN_IF_ERROR(RenameStagedFile(file, objects));
   }
-  for (const StagedFiles::Upload& upload : files.uploads()) {
-    FF_RETURN_IF_ERROR(CompleteUpload(upload, contents, access));
-  }
-  return absl::OkStatus();
+  return objects.PublishUploads();
 }
 
-absl::Status DiscardAllFiles(const StagedFiles& files, const UploadContents& contents,
+absl::Status DiscardAllFiles(const StagedFiles& files, const UploadContents* contents,
                              const StorageAccess& access) {
   absl::Status status;
   for (const StagedFiles::Rename& file : files.renames()) {
@@ -115,13 +73,7 @@ absl::Status DiscardAllFiles(const StagedFiles& files, const UploadContents& con
     std::filesystem::remove_all(files.collection_path(), error);
     status.Update(absl::ErrnoToStatus(error.value(), "cannot delete " + files.collection_path()));
   }
-  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
-    FF_RETURN_IF_ERROR(RestoreOldIndex(index, contents, access));
-  }
-  FF_RETURN_IF_ERROR(AbortDestination(files.index().destination(), access));
-  for (const StagedFiles::Upload& upload : files.uploads()) {
-    FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access));
-  }
+  FF_RETURN_IF_ERROR(StagedObjects(files, contents, access).DiscardObjects());
   return status;
 }
 
@@ -153,7 +105,13 @@ UploadContents FileStager::GetContents() const {
 absl::Status FileStager::StageContent(const std::string& name, const std::string& content,
                                       const StorageAccess& access) {
   if (IsS3Url(name)) {
-    return StageUpload(name, content, &StagedFiles::add_uploads, access);
+    FF_ASSIGN_OR_RETURN(const S3ObjectInfo earlier, InspectS3Object(name, access));
+    const auto add_upload = [&earlier](StagedFiles& files) {
+      StagedFiles::Upload* const upload = files.add_uploads();
+      upload->set_earlier_etag(earlier.etag);
+      return upload;
+    };
+    return StageUpload(name, content, add_upload, access);
   }
   FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::Create(name));
   absl::Status status = file.Write(content);
@@ -193,19 +151,21 @@ absl::Status FileStager::PublishEarlyFile(OutputFile& file,
   // STAR creates its files before the fork point.
   const absl::StatusOr<struct statx> earlier = ReadCurrentStatus(rename.path);
   const bool is_new = earlier.ok() ? earlier->stx_size == 0 : absl::IsNotFound(earlier.status());
-  if (!is_new && backup_directory.empty()) {
-    return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
-  }
-  const std::filesystem::path backup_path = is_new ? "" : backup_directory / GenerateHiddenName();
   const FileIdentity identity = ReadFileIdentity(rename.temporary_path);
-  UpdateFiles([&](StagedFiles& files) {
-    StagedFiles::EarlyFile& entry = *files.add_early_files();
-    entry.set_path(rename.path);
-    entry.set_backup_path(backup_path);
-    entry.set_inode(identity.first);
-    entry.set_birth_time_ns(identity.second);
-  });
-  if (!is_new) CreateBackup(rename.path, backup_path);
+  const auto record_backup = [&](const std::filesystem::path& backup_path) {
+    UpdateFiles([&](StagedFiles& files) {
+      StagedFiles::EarlyFile& entry = *files.add_early_files();
+      entry.set_path(rename.path);
+      entry.set_backup_path(backup_path);
+      entry.set_inode(identity.first);
+      entry.set_birth_time_ns(identity.second);
+    });
+  };
+  if (is_new) {
+    record_backup("");
+  } else {
+    FF_RETURN_IF_ERROR(CreateBackup(rename.path, backup_directory, record_backup));
+  }
   return ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
 }
 
@@ -248,8 +208,20 @@ absl::Status FileStager::StageOldIndex(const std::string& url, bool is_readable,
   return StageUpload(url, text, select_placeholder, access);
 }
 
-absl::Status FileStager::StageIndex(const std::string& url, const OutputIndex& index,
+absl::Status FileStager::StageIndex(const proto::Destination& destination, const OutputIndex& index,
                                     const StorageAccess& access) {
+  const std::string& url = destination.name();
+  const absl::StatusOr<S3ObjectInfo> earlier = InspectS3Object(url, access);
+  FF_RETURN_IF_ERROR(AddContext(earlier.status(), "cannot inspect output " + url));
+  UpdateFiles([&](StagedFiles& files) {
+    StagedFiles::Output& output = *files.mutable_output();
+    output.set_url(url);
+    output.set_object_id(destination.s3_upload().object_id());
+    output.set_earlier_etag(earlier->etag);
+    for (StagedFiles::Rename& file : *files.mutable_renames()) {
+      file.set_earlier_version(ReadPathVersion(file.path()));
+    }
+  });
   const std::string index_url = index.suffix.empty() ? "" : url + index.suffix;
   std::map<std::string, S3ObjectInfo::State> states;
   bool can_list_bucket = false;
@@ -263,7 +235,7 @@ absl::Status FileStager::StageIndex(const std::string& url, const OutputIndex& i
     const bool is_readable = state == S3ObjectInfo::kPresent;
     const bool is_removed = old_url != index_url;
     if (is_readable && is_removed) {  // A missing permission must fail the job before its commit.
-      FF_RETURN_IF_ERROR(AddContext(DeleteS3Object(old_url + ".flockfork-probe", "", access),
+      FF_RETURN_IF_ERROR(AddContext(DeleteS3Object(old_url + ".flockfork-probe", access),
                                     "cannot delete the old index " + old_url));
     }
     if (is_readable || (state == S3ObjectInfo::kDenied && can_list_bucket && is_removed)) {
@@ -275,28 +247,26 @@ absl::Status FileStager::StageIndex(const std::string& url, const OutputIndex& i
 }
 
 absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) const {
-  const StagedFiles files = GetFiles();
-  for (const StagedFiles::OldIndex& index : files.old_indexes()) {
-    if (!index.has_placeholder()) continue;
-    FF_RETURN_IF_ERROR(CompleteUpload(index.placeholder(), GetContents(), access));
-  }
-  return absl::OkStatus();
+  const UploadContents contents = GetContents();
+  return StagedObjects(GetFiles(), &contents, access).PublishPlaceholders();
 }
 
 absl::Status FileStager::PublishFiles(const StorageAccess& access) const {
-  return PublishInOrder(GetFiles(), GetContents(), access);
+  const UploadContents contents = GetContents();
+  return PublishInOrder(GetFiles(), &contents, access);
 }
 
 absl::Status PublishStagedFiles(const StagedFiles& files, const StorageAccess& access) {
-  return PublishInOrder(files, {}, access);
+  return PublishInOrder(files, /*contents=*/nullptr, access);
 }
 
 absl::Status FileStager::DiscardFiles(const StorageAccess& access) const {
-  return DiscardAllFiles(GetFiles(), GetContents(), access);
+  const UploadContents contents = GetContents();
+  return DiscardAllFiles(GetFiles(), &contents, access);
 }
 
 absl::Status DiscardStagedFiles(const StagedFiles& files, const StorageAccess& access) {
-  return DiscardAllFiles(files, {}, access);
+  return DiscardAllFiles(files, /*contents=*/nullptr, access);
 }
 
 absl::StatusOr<bool> ResolvePublication(const proto::Destination& destination,

@@ -28,12 +28,13 @@ class FileStager {
   // `file` is complete, and no stream.
   absl::Status StageFile(OutputFile& file, bool keeps_earlier_file = false);
   // Like StageFile, but publishes `file` at once. DiscardStagedFiles deletes it. If it has replaced
-  // a file, that returns from `backup_directory`, or without a backup there, `file` stays.
+  // a file, that returns. `backup_directory` is as for CreateBackup.
   absl::Status PublishEarlyFile(OutputFile& file, const std::filesystem::path& backup_directory);
   // Stages the entries of the directory `path` for its parent.
   void StageCollection(const std::string& path);
-  // Stages `index` of the object `url`, and the replacement of the earlier object's indexes.
-  absl::Status StageIndex(const std::string& url, const OutputIndex& index,
+  // Stages `index` of the upload `destination`, and the replacement of the earlier indexes.
+  // Call it last.
+  absl::Status StageIndex(const proto::Destination& destination, const OutputIndex& index,
                           const StorageAccess& access);
 
   // Must directly precede the output's commit. DiscardStagedFiles reverts it.

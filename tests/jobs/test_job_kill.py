@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from file_views import run_view_pool
@@ -175,6 +176,25 @@ def test_failed_wrapper_restores_the_earlier_merged_files(site):
         assert (path.read_text() if path.exists() else None) == earlier_content
         assert not path.with_suffix(".bai").exists()
     assert not list_temporary_files(sample)
+
+
+@pytest.mark.parametrize("output", ["/dev/null", "/dev/shm/{name}"])
+def test_failed_wrapper_restores_a_merged_file_far_from_the_output(site, tmp_path, output):
+    sample = site.create_sample()
+    (path := tmp_path / "positions").write_text("earlier")
+    path.chmod(0o640)
+    earlier_status = path.stat()
+    script = f'"$@" && test "$(wc -l <{path})" = 100 && test "$(ls -A {tmp_path})" = positions'
+    output_path = Path(output.format(name=sample.output_path.name))
+    result = site.run_command(
+        *("map", "--clones=1", f"--input={sample.input_path}", f"--output={output_path}", "--"),
+        *("sh", "-c", f"{script} && exit 7", "sh", *site.format_classifier_command(path)),
+        check=False,
+    )
+    assert "status 7" in result.stderr and path.read_text() == "earlier"
+    assert path.stat().st_mode == earlier_status.st_mode
+    assert path.stat().st_mtime_ns == earlier_status.st_mtime_ns
+    assert list(tmp_path.iterdir()) == [path]
 
 
 @pytest.mark.parametrize("has_earlier_file", [False, True])

@@ -1,11 +1,8 @@
 """Expected failures for the README's known issues of outputs in S3."""
 
 import subprocess
-import threading
 
 import pytest
-from storage.fault_proxy import run_fault_proxy
-from storage.publication_jobs import CSI, STEPS, PublicationJob
 from storage.s3_server import run_s3_server
 from storage.storage_faults import lose_part
 from storage.storage_jobs import create_copy_scenario, create_storage_job
@@ -23,30 +20,6 @@ pytestmark = pytest.mark.xfail(raises=KnownBugError, reason="see the known issue
 def server(create_pool):
     with run_s3_server(StorageNetwork(create_pool(4))) as s3_server:
         yield s3_server
-
-
-def test_late_deletion_spares_a_later_index(server):
-    is_released, is_forwarded = threading.Event(), threading.Event()
-    hosts = []
-
-    def delay_deletion(request):
-        hosts.append(request.host)
-        job.pool.inject_fault(request.host, "kill")
-        is_released.wait(180)
-        response = proxy.forward_request(request)
-        is_forwarded.set()
-        return response
-
-    with run_fault_proxy(server.network) as proxy:
-        job = PublicationJob(server, proxy)
-        job.intercept_step(STEPS["delete_placeholder"], delay_deletion)
-        job_id = job.start_map("--detach", "--clone-hosts=host1,host2").stdout.read().strip()
-        job.pool.run_command("wait", job_id)
-        server.write_object(f"{job.bucket_url}/{CSI}", b"a later index")
-        is_released.set()
-        assert is_forwarded.wait(60)
-        if CSI not in job.read_objects():
-            raise KnownBugError(f"the request of {hosts[0]} has deleted {CSI}")
 
 
 def test_attached_job_survives_a_lost_part_without_a_copy(server, tmp_path):

@@ -60,6 +60,7 @@ class PublicationJob:
         self.proxy = proxy
         self.pool = server.network.pool
         self.bucket_url = server.create_bucket()
+        self.report_name: str | Path = f"{self.bucket_url}/{REPORT}"
         self.variables = format_s3_variables(proxy.endpoint_url)
         reads = b"".join(b">read%d\n%s\n" % (i, b"A" * READ_LENGTH) for i in range(READ_COUNT))
         for key, content in (EARLIER_OBJECTS | {"in.fa": reads}).items():
@@ -86,11 +87,11 @@ class PublicationJob:
     def start_map(self, *options: str, host: str | None = None) -> subprocess.Popen[Any]:
         """With `host`, the faults of that host reach the command."""
         prefix = ["local", "exec", host, "--", str(self.pool.flockfork_path)] if host else []
-        names = {"input": "in.fa", "output": BAM, "report": REPORT}
+        names = {"input": "in.fa", "output": BAM}
         return self.pool.start_command(
             *(*prefix, "map", "--clones=1", "--sort", "--fork-timeout-ms=60000", *options),
             *(f"--{option}={self.bucket_url}/{key}" for option, key in names.items()),
-            *("--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
+            *(f"--report={self.report_name}", "--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
             env=self.pool.environment | self.variables,
         )
 

@@ -136,8 +136,9 @@ def test_ended_upload_can_be_a_missing_key(create_publication):
 
     job.proxy.handle_request = rename_error
     job.intercept_step(STEPS["commit_output"], fail_commit)
-    # The first search for the object fails, so that only the fence can find it.
-    job.intercept_step(STEPS["commit_output"]._replace(phase="head"), lambda _: Response(400))
+    # The first search for the new object fails, so that only the fence can find it.
+    search_step = STEPS["commit_output"]._replace(phase="head", skipped_count=1)
+    job.intercept_step(search_step, lambda _: Response(400))
     process = job.start_map()
     assert process.wait(120) == 0 and is_published(job.read_objects())
 

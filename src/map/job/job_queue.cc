@@ -21,6 +21,12 @@ namespace {
 constexpr uint64_t kInputBytesPerClone = uint64_t{48} << 20;
 // A host that has ended the previous controller must not delay its successor.
 constexpr Duration kResultLogTimeout = 1s;
+// Each repeat is urgent, so its keys are fresh when it starts.
+constexpr int kMaxKeyRenewalCount = 3;
+
+size_t HashKeys(const proto::StorageCredentials& credentials) {
+  return std::hash<std::string>()(credentials.access_key_id() + credentials.session_token());
+}
 
 absl::Status CheckResult(int64_t result) {
   if (result >= 0) return absl::OkStatus();
@@ -158,8 +164,10 @@ void JobQueue::AttachFork(const std::string& fork_id, JobCallback<QueueResult> o
 
 void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   const PendingTask& task = pending_tasks_.at(task_id);
-  PendingTask copy{
-      .task_class = task.task_class, .payload = task.payload, .settings = task.settings};
+  PendingTask copy{.task_class = task.task_class,
+                   .payload = task.payload,
+                   .settings = task.settings,
+                   .key_hash = task.key_hash};
   *copy.settings.mutable_excluded_worker_ids() = settings_.excluded_worker_ids();
   if (settings_.has_attached_upload()) {
     *copy.settings.mutable_attached_upload() = settings_.attached_upload();
@@ -181,6 +189,7 @@ QueueResult JobQueue::SendPayload(const Handle& handle, const PendingTask& task)
   proto::JobSettings& settings = *input.mutable_job() = task.settings;
   settings.set_file_token(storage_->GetLease().GetClient().GetToken());
   *settings.mutable_credentials() = storage_->GetCredentials();
+  *task.key_hash = HashKeys(settings.credentials());
   std::string prefix = collection_request_ + input.SerializeAsString();
   std::vector<iovec> parts{{prefix.data(), prefix.size()}};
   for (const std::string_view part : task.payload.parts) {
@@ -242,6 +251,21 @@ absl::Status JobQueue::DeferOutcome() const {
   return absl::OkStatus();
 }
 
+bool JobQueue::RetryWithNewKeys(PendingTask& task) {
+  if (*task.key_hash == HashKeys(storage_->GetCredentials()) ||
+      ++task.renewal_count > kMaxKeyRenewalCount) {
+    return false;
+  }
+  task.task_class.is_urgent = true;
+  bool is_queued = false;
+  driver_.HandleEvent([&](JobController& controller) {
+    is_queued = !controller.GetQueue().IsClosed();
+    if (!is_queued) return;
+    pending_tasks_.emplace(controller.GetQueue().AddTask(/*is_urgent=*/true), std::move(task));
+  });
+  return is_queued;
+}
+
 absl::Status JobQueue::ReceiveTasks() {
   while (true) {
     Handle handle;
@@ -276,6 +300,7 @@ absl::Status JobQueue::ReceiveTasks() {
         entry = pending_tasks_.extract(*task_id);
       }
     });
+    if (!entry.empty() && error.ok() && result < 0 && RetryWithNewKeys(entry.mapped())) continue;
     if (!entry.empty() && (error.ok() || entry.mapped().task_class.kind == TaskKind::kWrite)) {
       entry.mapped().on_finish(std::move(task));
     }

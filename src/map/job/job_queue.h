@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -94,10 +95,15 @@ class JobQueue final : public QueueIo {
     TaskPayload payload;
     TaskCallback on_finish;
     proto::JobSettings settings;  // Those that are fixed at the submission.
+    // The key of its last transmission. The task's copy for SendPayload shares it.
+    std::shared_ptr<std::atomic<size_t>> key_hash = std::make_shared<std::atomic<size_t>>();
+    int renewal_count = 0;
   };
 
   Handle GetHandle() const;
   QueueResult SendPayload(const Handle& handle, const PendingTask& task) const;
+  // Queues a failed `task` again if the storage keys have been renewed since it was sent.
+  bool RetryWithNewKeys(PendingTask& task);
   absl::Status ReceiveTasks();
 
   const MapOptions& options_;

@@ -192,7 +192,7 @@ void OutputSink::RecordStagedFiles(const proto::StagedFiles& files) {
 absl::Status OutputSink::StageIndex(OutputIndex index) {
   index_ = std::move(index);
   if (GetDestination().has_s3_upload()) {
-    FF_RETURN_IF_ERROR(stager_.StageIndex(name_, index_, GetAccess()));
+    FF_RETURN_IF_ERROR(stager_.StageIndex(GetDestination(), index_, GetAccess()));
   }
   recorder_.RecordStagedFiles(stager_.GetFiles());  // Even none replace those of an earlier epoch.
   return absl::OkStatus();

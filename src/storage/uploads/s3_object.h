@@ -1,6 +1,11 @@
 // Requests for whole objects, with which a job inspects and removes what its output replaces.
 #pragma once
 
+#include <absl/time/time.h>
+
+#include <functional>
+
+#include "base/time.h"
 #include "storage/storage_access.h"
 
 namespace flockfork {
@@ -15,15 +20,24 @@ struct S3ObjectInfo {
   State state = kAbsent;
   std::string etag;
   std::string object_id;  // Empty unless a destination has published the object.
+  std::optional<absl::Time> server_time;
 };
+
+using S3ObjectPredicate = std::function<absl::StatusOr<bool>(const S3ObjectInfo&)>;
+
+// MinIO ignores If-Match on a deletion. So that request is valid only for this long after the
+// inspection, by the server's clock.
+inline constexpr Duration kDeletionLifetime = 3s;
 
 absl::StatusOr<S3ObjectInfo> InspectS3Object(const std::string& url, const StorageAccess& access);
 
 absl::StatusOr<std::string> ReadS3Object(const std::string& url, const StorageAccess& access);
 
-// Nothing can fence this request, and MinIO ignores `etag`, which may be empty. So `url` must not
-// be a name that the job publishes.
-absl::Status DeleteS3Object(const std::string& url, const std::string& etag,
-                            const StorageAccess& access);
+// Nothing can fence this request, so nobody must write to `url`.
+absl::Status DeleteS3Object(const std::string& url, const StorageAccess& access);
+
+// Inspects the object, and deletes it if `may_delete` accepts it. Returns whether it did.
+absl::StatusOr<bool> DeleteS3ObjectIf(const std::string& url, const S3ObjectPredicate& may_delete,
+                                      const StorageAccess& access);
 
 }  // namespace flockfork

@@ -1,0 +1,149 @@
+#include "storage/uploads/staged_objects.h"
+
+#include "base/sleep.h"
+#include "storage/destination.h"
+
+namespace flockfork {
+
+absl::Status StagedObjects::CompleteUpload(const Upload& upload,
+                                           const std::string& condition) const {
+  const auto load_part = [&](uint32_t /*part_index*/) -> absl::StatusOr<std::string> {
+    if (contents_ == nullptr || !contents_->contains(GetObjectId(upload))) {
+      return absl::DataLossError("its controller has ended");
+    }
+    return contents_->at(GetObjectId(upload));
+  };
+  return CommitDestination(upload.destination(), {&upload.part(), 1}, {}, access_, load_part,
+                           condition);
+}
+
+// Aborts `upload` unless `may_replace` accepts the object that it would replace.
+absl::Status StagedObjects::CompleteUploadIf(const Upload& upload,
+                                             const S3ObjectPredicate& may_replace) const {
+  for (std::string refused_condition;;) {
+    FF_ASSIGN_OR_RETURN(const S3ObjectInfo object,
+                        InspectS3Object(upload.destination().name(), access_));
+    FF_ASSIGN_OR_RETURN(const bool is_replaceable, may_replace(object));
+    if (!is_replaceable || object.object_id == GetObjectId(upload)) {
+      return AbortDestination(upload.destination(), access_);
+    }
+    const std::string condition =
+        object.etag.empty() ? "If-None-Match: *" : "If-Match: " + object.etag;
+    // The server has refused a condition that holds, so it does not implement it.
+    if (condition == refused_condition) return CompleteUpload(upload, "");
+    const absl::Status status = CompleteUpload(upload, condition);
+    if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) return status;
+    refused_condition = condition;
+  }
+}
+
+absl::Status StagedObjects::DeleteIndexIf(const std::string& url,
+                                          const S3ObjectPredicate& may_delete) const {
+  const absl::StatusOr<bool> has_deleted = DeleteS3ObjectIf(url, may_delete, access_);
+  FF_RETURN_IF_ERROR(AddContext(has_deleted.status(), "cannot delete the old index " + url));
+  // The same request of the previous controller must expire before the job ends.
+  const bool must_wait = *has_deleted && contents_ == nullptr;
+  return !must_wait || SleepUnlessStopped(kDeletionLifetime, access_.stop_token)
+             ? absl::OkStatus()
+             : absl::CancelledError();
+}
+
+absl::StatusOr<bool> StagedObjects::IsOutputReplaced() const {
+  if (!files_.has_output()) return false;
+  FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(files_.output().url(), access_));
+  return object.state == S3ObjectInfo::kPresent && object.object_id != files_.output().object_id();
+}
+
+absl::Status StagedObjects::RemoveOldIndex(const OldIndex& index) const {
+  FF_RETURN_IF_ERROR(AbortDestination(index.backup().destination(), access_));
+  const auto may_delete = [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
+    if (object.state == S3ObjectInfo::kAbsent) return false;
+    if (object.state == S3ObjectInfo::kPresent && index.has_placeholder()) {
+      return object.object_id == GetObjectId(index.placeholder());
+    }
+    FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
+    return !is_replaced;
+  };
+  const absl::Status status = DeleteIndexIf(index.url(), may_delete);
+  // A policy that denies both requests can also hide an absent object.
+  return index.has_placeholder() || IsHostStorageError(status) ? status : absl::OkStatus();
+}
+
+// Of two concurrent jobs, the one that writes no index at `url` can have the later commit.
+absl::Status StagedObjects::RemoveConcurrentIndex(const std::string& url) const {
+  const bool is_own_url = url == files_.index().destination().name();
+  return DeleteIndexIf(url, [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
+    if (object.object_id.empty() ||
+        (is_own_url && object.object_id != GetObjectId(files_.index()))) {
+      return false;
+    }
+    FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
+    return is_replaced == is_own_url;
+  });
+}
+
+absl::Status StagedObjects::PublishPlaceholders() const {
+  for (const OldIndex& index : files_.old_indexes()) {
+    if (index.has_placeholder()) FF_RETURN_IF_ERROR(CompleteUpload(index.placeholder(), ""));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StagedObjects::PublishIndex() const {
+  const auto may_replace = [this](const S3ObjectInfo& /*object*/) -> absl::StatusOr<bool> {
+    FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
+    return !is_replaced;
+  };
+  if (files_.has_index()) FF_RETURN_IF_ERROR(CompleteUploadIf(files_.index(), may_replace));
+  for (const OldIndex& index : files_.old_indexes()) FF_RETURN_IF_ERROR(RemoveOldIndex(index));
+  if (!files_.has_output()) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + ".bai"));
+  return RemoveConcurrentIndex(files_.output().url() + ".csi");
+}
+
+absl::Status StagedObjects::PublishUploads() const {
+  for (const Upload& upload : files_.uploads()) {
+    // A later job can have the same output and another report.
+    const auto may_replace = [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
+      if (object.etag == upload.earlier_etag()) return true;
+      FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
+      return !is_replaced;
+    };
+    FF_RETURN_IF_ERROR(CompleteUploadIf(upload, may_replace));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StagedObjects::RestoreOldIndex(const OldIndex& index) const {
+  FF_ASSIGN_OR_RETURN(const bool is_invalidated,
+                      FenceDestination(index.placeholder().destination(), access_));
+  if (!is_invalidated || !index.backup().has_part()) {
+    return AbortDestination(index.backup().destination(), access_);
+  }
+  const auto is_placeholder = [&](const S3ObjectInfo& object) {
+    return object.object_id == GetObjectId(index.placeholder());
+  };
+  bool is_outdated = false;  // Another job has replaced the object that the backup describes.
+  const auto may_replace = [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
+    if (!files_.has_output()) return is_placeholder(object);
+    FF_ASSIGN_OR_RETURN(const S3ObjectInfo output, InspectS3Object(files_.output().url(), access_));
+    is_outdated = output.etag != files_.output().earlier_etag();
+    return is_placeholder(object) && !is_outdated;
+  };
+  const absl::Status status = CompleteUploadIf(index.backup(), may_replace);
+  if (status.ok() && is_outdated) return DeleteIndexIf(index.url(), is_placeholder);
+  // If the server has lost the copy, the placeholder stays, and no later attempt can help.
+  if (!absl::IsDataLoss(status) && !absl::IsAborted(status)) return status;
+  return AbortDestination(index.backup().destination(), access_);
+}
+
+absl::Status StagedObjects::DiscardObjects() const {
+  for (const OldIndex& index : files_.old_indexes()) FF_RETURN_IF_ERROR(RestoreOldIndex(index));
+  FF_RETURN_IF_ERROR(AbortDestination(files_.index().destination(), access_));
+  for (const Upload& upload : files_.uploads()) {
+    FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access_));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flockfork

@@ -1,0 +1,53 @@
+// Publishes or discards the staged files that are S3 objects. A request can arrive after a later
+// job has replaced the output, so each is conditional on the object that was inspected for it. See
+// journal/bugs/late_s3_index_lands_on_later_output.md.
+#pragma once
+
+#include <map>
+
+#include "storage/uploads/s3_object.h"
+
+namespace flockfork {
+
+using UploadContents = std::map<std::string, std::string>;  // By object ID.
+
+inline const std::string& GetObjectId(const proto::StagedFiles::Upload& upload) {
+  return upload.destination().s3_upload().object_id();
+}
+
+class StagedObjects {
+ public:
+  // `contents` is null in a process other than the one that has staged `files`.
+  StagedObjects(const proto::StagedFiles& files, const UploadContents* contents,
+                const StorageAccess& access)
+      : files_(files), contents_(contents), access_(access) {}
+
+  bool HasOutput() const { return files_.has_output(); }
+  absl::Status PublishPlaceholders() const;
+
+  // These three require that the output is published.
+  absl::StatusOr<bool> IsOutputReplaced() const;
+  // Also deletes the indexes of other outputs.
+  absl::Status PublishIndex() const;
+  absl::Status PublishUploads() const;
+
+  // Requires that the output will never be published.
+  absl::Status DiscardObjects() const;
+
+ private:
+  using Upload = proto::StagedFiles::Upload;
+  using OldIndex = proto::StagedFiles::OldIndex;
+
+  absl::Status CompleteUpload(const Upload& upload, const std::string& condition) const;
+  absl::Status CompleteUploadIf(const Upload& upload, const S3ObjectPredicate& may_replace) const;
+  absl::Status DeleteIndexIf(const std::string& url, const S3ObjectPredicate& may_delete) const;
+  absl::Status RemoveOldIndex(const OldIndex& index) const;
+  absl::Status RemoveConcurrentIndex(const std::string& url) const;
+  absl::Status RestoreOldIndex(const OldIndex& index) const;
+
+  const proto::StagedFiles& files_;
+  const UploadContents* const contents_;
+  const StorageAccess& access_;
+};
+
+}  // namespace flockfork
