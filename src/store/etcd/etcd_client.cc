@@ -227,7 +227,7 @@ absl::Status EtcdClient::RevokeLease(int64_t lease_id, TimePoint deadline) {
 }
 
 absl::Status EtcdClient::CallWithFailover(TimePoint deadline, const Call& call) {
-  if (is_rolled_back_) return absl::DataLossError(kRollbackMessage);
+  FF_RETURN_IF_ERROR(GetRollbackStatus());
   std::string last_error = "the deadline passed before the first try";
   for (size_t try_count = 0; Clock::now() < deadline;) {
     const uint64_t selection = selection_;
@@ -341,8 +341,15 @@ absl::Status EtcdClient::CheckForRollback(etcd::ResponseHeader header, int64_t e
                      kRollbackMessage, expected_revision, cluster_id_.load(), header.revision(),
                      header.cluster_id());
     on_rollback_();
+    rollback_handled_.Notify();
   }
-  return is_rolled_back_ ? absl::DataLossError(kRollbackMessage) : absl::OkStatus();
+  return GetRollbackStatus();
+}
+
+absl::Status EtcdClient::GetRollbackStatus() const {
+  if (!is_rolled_back_) return absl::OkStatus();
+  rollback_handled_.WaitForNotification();
+  return absl::DataLossError(kRollbackMessage);
 }
 
 std::shared_ptr<grpc::Channel> EtcdClient::GetChannel(uint64_t selection) const {

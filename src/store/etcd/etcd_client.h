@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/synchronization/notification.h>
 
 #include <atomic>
 #include <functional>
@@ -96,6 +97,8 @@ class EtcdClient {
   bool UpdateKnownRevision(const etcd::ResponseHeader& header, int64_t expected_revision);
   absl::Status CheckForRollback(etcd::ResponseHeader header, int64_t expected_revision,
                                 TimePoint deadline);
+  // After a rollback, waits until its handler has returned.
+  absl::Status GetRollbackStatus() const;
 
   // The member in use is member number GetSelection() modulo the member count.
   uint64_t GetSelection() const { return selection_; }
@@ -111,6 +114,7 @@ class EtcdClient {
   std::atomic<int64_t> known_revision_ = 0;
   std::atomic<TimePoint> unconfirmed_since_ = TimePoint::max();
   std::atomic<bool> is_rolled_back_ = false;
+  absl::Notification rollback_handled_;
   std::function<void()> on_rollback_ = [] {};
   std::function<int64_t()> read_quota_ = [] { return INT64_MAX; };
   std::atomic<int64_t> known_quota_bytes_ = 0;

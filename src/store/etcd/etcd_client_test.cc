@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <future>
 #include <map>
 
 #include "base/parallel.h"
@@ -249,6 +250,24 @@ TEST(EtcdClientTest, StaleReadIsNoRollback) {
   EXPECT_EQ(read_key(), absl::StatusCode::kOk);
   etcd.revision = 4;
   EXPECT_EQ(read_key(), absl::StatusCode::kDataLoss);
+}
+
+// The daemon's handler exits, and its clients would take the error for a permanent one.
+TEST(EtcdClientTest, NoCallReportsARollbackBeforeTheHandlerHasReturned) {
+  FakeEtcd etcd;
+  const auto read_key = [&] {
+    return etcd.GetClient().ReadRange(MakeKeyRead("/a"), GetTestDeadline()).status().code();
+  };
+  std::future<absl::StatusCode> other_call;
+  etcd.GetClient().SetRollbackHandler([&] {
+    other_call = std::async(std::launch::async, read_key);
+    EXPECT_EQ(other_call.wait_for(500ms), std::future_status::timeout);
+  });
+  etcd.revision = 5;
+  EXPECT_EQ(read_key(), absl::StatusCode::kOk);
+  etcd.revision = 4;
+  EXPECT_EQ(read_key(), absl::StatusCode::kDataLoss);
+  EXPECT_EQ(other_call.get(), absl::StatusCode::kDataLoss);
 }
 
 TEST(EtcdClientTest, NamesEtcdWhenItHasNoQuorum) {
