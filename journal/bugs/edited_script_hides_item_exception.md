@@ -4,8 +4,10 @@ Found by a tester (a model), area `clients`.
 
 **Symptom.** The user saves the running script, which is on a served path. An item then raises ValueError. The package's own traceback formatting opens the script, which fails the attempt, so the parent gets CloneFailedError instead. The item opens no file.
 
-**Cause.** By reading, in `_item_failure.py`.
+**Cause.** `traceback` and `warnings` open the source of each frame.
 
-**Open.** No fix has been attempted.
+**Fix.** A clone formats its traceback without sources, and the parent adds the lines. `map` also loads the main script into `linecache` before it forks, for warnings.
 
-**Test.** `tests/known_bugs/processes/edited_script_hides_item_exception.sh`, an expected failure.
+**Test.** `test_saved_script_hides_neither_an_exception_nor_a_warning`.
+
+**Cost.** The traceback has no carets. A warning from another module that was saved during the job still opens it, and fails the attempt.

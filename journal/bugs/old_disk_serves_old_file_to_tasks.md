@@ -7,8 +7,20 @@ capture.
 
 **Cause.** A file counts as unchanged if it is older than the capture, and the image knows only the files that a task has read.
 
-**Open.** [The comparison of each mount's root](replaced_origin_serves_other_files.md) was tried on it, and fails: the copy has the same
-root. A fix needs a counter that every write to the file system raises and a crash keeps, such as the generation of Btrfs, or the versions of all
-files in the image.
+**Fix.** The image stores the listings, with all versions, below the directories of the arguments and the working directory, breadth first and up to 4,096
+entries. An older or deleted file there, or a swapped directory, fails the attempt. So does any directory whose change time has decreased.
 
-**Test.** `tests/known_bugs/scripts/old_disk_serves_old_file_to_tasks.sh`.
+**Test.** `test_old_copy_of_a_disk_gives_no_old_file` and `test_deleted_and_older_files_below_the_working_directory_are_noticed`.
+
+**Cost.** Up to about 0.5 MB in the image. A file that is created in those directories after the capture is absent, where its open used to fail the attempt.
+
+**Open** for a file elsewhere that was overwritten in place: `tests/known_bugs/scripts/old_disk_serves_old_file_to_tasks.sh`.
+
+| Option | Why it fails |
+|---|---|
+| [Compare each mount's root](replaced_origin_serves_other_files.md) | Tried. The copy has the same root |
+| The versions of all files | A walk of 262,000 files took 9 s, and a data volume has many more |
+| The generation of Btrfs, or ext4's written bytes | The old copy's counter passes the recorded value after some use |
+| A marker that each capture writes to each volume | Changes the users' volumes, and is impossible on a read-only mount |
+
+Without a write, the origin's answers for such a file are those of a disk on which it was never changed.

@@ -6,7 +6,7 @@ Found by a tester (a model) of the operator's tools.
 
 **Cause.** `statvfs` shows no quota of a subvolume.
 
-**Fix.** On Btrfs, each check of an attempt that has written also allocates 8 MiB in an unnamed file.
+**Fix.** On Btrfs, each check of an attempt that has written also allocates 8 MiB in an unnamed file. A second tester then freed the quota before the task's exit, with `flockfork remove`, so the timed samples now do the same every 100 ms.
 
 **Test.** `test_task_that_ignores_the_quota_of_a_subvolume_fails`.
 

@@ -30,7 +30,7 @@ Opening `__pycache__/NAME.*.pyc` also logs `NAME.py`.
 
 Another process's change during the load is still missed for any other file that the program has opened for writing, such as with mode `r+`, and for a database that
 the program itself has changed. Writes through stdio and mappings are invisible to the shim. The version at `close` would not do either: duplicates, mappings and
-children outlive it, and each mistake would refuse every job of that parent.
+children outlive it, and each mistake would refuse every job of that parent. `writable_file_changes_during_load.sh` shows it, as an expected failure.
 
 ## Cost
 

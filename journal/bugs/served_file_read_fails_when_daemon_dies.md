@@ -35,3 +35,5 @@ each process of the namespace itself before it fails a read (the case `source_lo
 
 **What remains open gives no wrong result.** The kernel fails a lookup only once the daemon has died, and every result and task output passes through that daemon.
 `test_clone_that_outlives_its_daemon_cannot_commit` shows the refusal, and that the next attempt's result counts. The clone can write to other systems for an instant, as a clone that is cut off can.
+
+`served_file_read_fails_when_daemon_dies.sh` shows the failed lookups, as an expected failure.

@@ -18,7 +18,7 @@ of them. The watch therefore starts at the first query, not at the capture. A cl
 now fails.
 
 Timestamps cannot replace the watch: a directory whose last change was a removal may only have had a temporary file. So deletions stay
-unnoticed on file servers and for stored images.
+unnoticed [on file servers](file_server_hides_deletion_and_rename.md), and for stored images outside [their listings](old_disk_serves_old_file_to_tasks.md).
 
 A reviewer (a model) found that the first fix failed `find` and `os.walk` in a directory that had lost any name, such as another job's
 staging file, and the test for a lock file that the parent had reopened. A removed name now keeps its type, so a walk needs no lookup, and

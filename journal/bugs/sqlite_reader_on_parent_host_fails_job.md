@@ -4,8 +4,11 @@ Found by a tester (a model), area `clients`.
 
 **Symptom.** Items read a WAL database on a served path through the recipe of docs/python.md. After the fork, a process of the parent's host only reads it too. SQLite creates an empty -wal file for that, and every attempt fails. No row has changed.
 
-**Cause.** Not located.
+**Cause.** The `-wal` and `-shm` files counted as changed since the fork.
 
-**Open.** No fix has been attempted.
+**Fix.** Beside a file with SQLite's header, in a directory that the parent may write, a clone sees no `-shm` file, and no `-wal` file that is empty or was created
+after the fork. SQLite creates both again. No commit of the fork instant is lost, since a checkpoint changes the database itself, which fails the attempt.
 
-**Test.** `tests/known_bugs/processes/sqlite_reader_on_parent_host_fails_job.sh`, an expected failure.
+**Test.** `test_reader_of_a_database_on_the_parent_host_fails_no_item`.
+
+A log with commits from before the fork still counts as changed once root opens the database, because SQLite then calls `fchown` on it.

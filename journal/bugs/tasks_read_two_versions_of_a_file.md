@@ -20,13 +20,9 @@ compared only within its machine. For a stored image, a file that was updated af
 **Cost.** About 100 bytes in each result for each file. The tasks of a detached parent or job can no longer read a shared file that was
 created or updated after the capture.
 
-A swapped directory or link on a shared file system between two jobs of a detached parent is still missed, if its files are older than the
-capture.
+A swapped directory or link on a shared file system between two jobs of a detached parent was still missed, if its files are older than the
+capture. The capture now [records versions](fast_server_clock_fails_detached_parent.md).
 
 A reviewer (a model) found that the first rule took a new hard link and a later output in the same directory for a rename, which failed
 every job of a detached parent. Now only equal times count as one, so the rename of an older file is missed once its directory changes
-again. The same reviewer showed that the deletion of an optional shared file during a job still mixes its output, since a failed lookup is
-not logged. That was not attempted.
-
-The rule for stored images compares a server's timestamps with the capturing host's clock. If the server is ahead by more than a file's age
-at the capture, the jobs fail until the program is detached again. A margin would let real updates pass.
+again. The same reviewer showed that the deletion of an optional shared file during a job [mixed its output](deleted_shared_file_mixes_output.md).

@@ -3,7 +3,9 @@
 import contextlib
 import errno
 import io
+import linecache
 import pickle
+import re
 import traceback
 from dataclasses import dataclass
 from types import MemberDescriptorType, MethodDescriptorType
@@ -12,6 +14,24 @@ from typing import Any, NoReturn
 from ._instance_search import list_subclasses
 from .errors import CloneFailedError
 
+_FRAME_PATTERN = re.compile(r'^([ |]*)File "(.*)", line (\d+), in .*\n', re.MULTILINE)
+
+
+def _format_without_sources() -> str:
+    """Opening a served source file that has been saved since the fork would end the clone."""
+    names = ("checkcache", "getlines")
+    originals = {name: getattr(linecache, name) for name in names}
+    vars(linecache).update(dict.fromkeys(names, lambda *_: []))
+    try:
+        return traceback.format_exc()
+    finally:
+        vars(linecache).update(originals)
+
+
+def _add_source_line(frame: re.Match[str]) -> str:
+    line = linecache.getline(frame[2], int(frame[3])).strip()
+    return f"{frame[0]}{frame[1]}  {line}\n" if line else frame[0]
+
 
 @dataclass
 class ItemFailure:
@@ -19,7 +39,8 @@ class ItemFailure:
     pickled_error: bytes | None = None
 
     def raise_error(self) -> NoReturn:
-        cause = CloneFailedError(errno.EHOSTDOWN, self.message)
+        message = _FRAME_PATTERN.sub(_add_source_line, self.message)
+        cause = CloneFailedError(errno.EHOSTDOWN, message)
         error = None
         with contextlib.suppress(Exception):  # Its class can exist only in the clone.
             error = pickle.loads(self.pickled_error or b"")
@@ -78,7 +99,7 @@ class _ErrorPickler(pickle.Pickler):
 def describe_failure(item_index: int | None, error: BaseException) -> ItemFailure:
     """Call it while `error` is being handled. `item_index` is None for the initializer."""
     name = "the initializer" if item_index is None else f"item {item_index}"
-    failure = ItemFailure(f"{name} failed in a clone:\n{traceback.format_exc()}")
+    failure = ItemFailure(f"{name} failed in a clone:\n{_format_without_sources()}")
     with contextlib.suppress(Exception):
         copy = pickle.loads(pickled_error := pickle.dumps(error))
         if _summarize_error(copy) == _summarize_error(error):

@@ -5,8 +5,10 @@ import ctypes
 import dataclasses
 import errno
 import itertools
+import linecache
 import logging
 import math
+import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
@@ -52,6 +54,8 @@ class MapJob:
         self._request = request
         self._remaining_indices = range(len(items))
         flush_standard_streams()
+        # A warning in an item quotes the script, which can be saved after the fork.
+        linecache.getlines(getattr(sys.modules.get("__main__"), "__file__", None) or "")
         empty_free_lists()
         self._worker = Worker(function, items, initialize, InheritedFiles(), CloneOutput())
         self._start_time_ns = time.time_ns()

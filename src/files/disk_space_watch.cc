@@ -20,6 +20,7 @@ constexpr uint64_t kMarginBytes = uint64_t{64} << 20;
 constexpr uint64_t kMaxMarginDivisor = 16;  // Of the disk's size.
 constexpr off_t kQuotaMarginBytes = off_t{8} << 20;
 constexpr Duration kSampleInterval = 10ms;
+constexpr uint64_t kSamplesPerQuotaSample = 10;  // It allocates space.
 
 std::atomic<uint64_t> full_disk_count = 0;
 
@@ -48,12 +49,18 @@ class DiskSampler {
     absl::ReleasableMutexLock lock(&mutex_);
     const std::map<std::filesystem::path, int> watch_counts = watch_counts_;
     lock.Release();
-    for (const auto& [path, count] : watch_counts) SampleDiskSpace(path);
+    const bool samples_quotas = ++sample_count_ % kSamplesPerQuotaSample == 0;
+    for (const auto& [path, count] : watch_counts) {
+      SampleDiskSpace(path);
+      if (samples_quotas)
+        SampleSubvolumeQuota(UniqueFd(open(path.c_str(), O_PATH | O_CLOEXEC)).Get());
+    }
     return watch_counts.empty() ? TimePoint::max() : Clock::now() + kSampleInterval;
   }
 
   absl::Mutex mutex_;
   std::map<std::filesystem::path, int> watch_counts_ ABSL_GUARDED_BY(mutex_);
+  uint64_t sample_count_ = 0;  // Used only by thread_.
   StepThread thread_{"ff-disk-space", [this] { return SampleDisks(); }};
 };
 

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "files/sqlite_files.h"
+
 namespace flockfork {
 namespace {
 
@@ -73,12 +75,17 @@ absl::StatusOr<const proto::FileAnswer*> ListEntries(AnswerResolver resolve,
   return resolve(MakeQuery(proto::FileQuery::LISTING, directory));
 }
 
+bool IsPythonCache(const std::string& path) {
+  return absl::StrContains(path + "/", "/__pycache__/");
+}
+
 bool IsTransientFile(const std::string& path) {
   constexpr const char* kParts[] = {"/__pycache__", "/hsperfdata_", "/.flockfork-", ".lock/",
                                     ".lck/",        "/LOCK/",       "/lock/"};
   const std::string delimited_path = absl::StrCat("/", path, "/");
-  return std::ranges::any_of(
-      kParts, [&](const char* part) { return absl::StrContains(delimited_path, part); });
+  return GetDatabasePath(path) != path || std::ranges::any_of(kParts, [&](const char* part) {
+           return absl::StrContains(delimited_path, part);
+         });
 }
 
 absl::Status MakeChangedFileError(const std::string& path) {

@@ -6,6 +6,7 @@
 #include "files/source/detached_readers.h"
 #include "files/source/file_source.h"
 #include "files/source/reader_pool.h"
+#include "files/system_files.h"
 #include "images/image_replicas.h"
 #include "maintenance/host_context.h"
 #include "results/replica_file.h"
@@ -16,13 +17,16 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kStoreInterval = 500ms;
+constexpr Duration kReloadInterval = 50ms;
+constexpr Duration kReloadTimeout = 500ms;
 // A clone that waits repeats its query more often.
 constexpr Duration kWaitReasonLifetime = 5s;
 
 }  // namespace
 
 absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
-                                              const CapturedImage& image) {
+                                              const CapturedImage& image,
+                                              const std::vector<std::string>& data_directories) {
   const proto::Descriptor& descriptor = *image.descriptor;
   if (descriptor.confinement().has_own_mounts()) {
     return absl::FailedPreconditionError(
@@ -31,6 +35,8 @@ absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
   }
   proto::ImageFiles files;
   files.set_origin_host_name(context.this_host.name());
+  files.set_origin_address(context.this_host.address());
+  files.set_origin_id(context.files->GetOriginId());
   files.mutable_setup()->set_fork_time_ns(image.file_roots->fork_time_ns);
   proto::Credentials& credentials = *files.mutable_setup()->mutable_credentials();
   credentials = descriptor.threads(0).credentials();
@@ -42,8 +48,16 @@ absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
   const auto startup_files =
       std::make_shared<StoredFiles>(std::bind_front(&ReaderPool::AnswerQuery, &readers));
   FileSource source(startup_files, descriptor);
-  source.AddMountListings(image.file_roots->mount_watch->GetInitialMounts());
+  const MountTable& mounts = image.file_roots->mount_watch->GetInitialMounts();
+  source.AddMountListings(mounts);
   source.ReadAnswerLog(/*first_index=*/0);
+  source.ListDirectoryTrees(data_directories, mounts);
+  // A pool on one machine never needs the walk.
+  if (SystemFiles::GetInstance().IsInUse()) {
+    proto::FileQuery query;
+    query.set_kind(proto::FileQuery::SYSTEM_FILES);
+    startup_files->AnswerQuery(query).IgnoreError();
+  }
   *files.mutable_results() = startup_files->ListResults();
   return files.SerializeAsString();
 }
@@ -53,6 +67,8 @@ ImageFiles::ImageFiles(const ClusterContext& context, std::string image_id,
     : context_(context),
       image_id_(std::move(image_id)),
       origin_host_name_(files.origin_host_name()),
+      origin_address_(files.origin_address()),
+      origin_id_(files.origin_id()),
       setup_(files.setup()),
       files_(std::bind_front(&ImageFiles::AskOriginHost, this), [this] {
         has_unstored_files_ = true;
@@ -65,15 +81,34 @@ absl::StatusOr<proto::FileResult> ImageFiles::AskOriginHost(const proto::FileQue
   if (has_unloaded_files_) {
     return absl::UnavailableError("the hosts with the image's stored files are down");
   }
-  FF_ASSIGN_OR_RETURN(const proto::HostReference host,
-                      context_.hosts.FindLiveHost(origin_host_name_, GetEtcdDeadline()));
   proto::OriginFileRequest request;
   *request.mutable_setup() = setup_;
   *request.mutable_query() = query;
-  return context_.files->ReadOriginFile(host, request);
+  const auto host = context_.hosts.FindLiveHost(origin_host_name_, GetEtcdDeadline());
+  if (host.ok()) return context_.files->ReadOriginFile(*host, request);
+  // It can have a new name.
+  request.set_origin_id(origin_id_);
+  FF_ASSIGN_OR_RETURN(const auto records, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
+  for (const proto::HostRecord& record : records) {
+    if (record.host().address() != origin_address_) continue;
+    absl::StatusOr<proto::FileResult> result =
+        context_.files->ReadOriginFile(record.host(), request);
+    if (!absl::IsNotFound(result.status())) return result;
+  }
+  return host.status();
+}
+
+// Another host can launch the image too, and add files. An outage of etcd must not stop the tasks.
+void ImageFiles::ReloadAddedFiles() {
+  const absl::MutexLock lock(&reload_mutex_);
+  if (Clock::now() < next_reload_time_) return;
+  const auto entry = GetImageCatalog(context_).ReadEntry(image_id_, Clock::now() + kReloadTimeout);
+  if (entry.ok()) LoadAddedFiles(entry->record).IgnoreError();
+  next_reload_time_ = Clock::now() + (entry.ok() ? kReloadInterval : 10 * kReloadTimeout);
 }
 
 absl::StatusOr<proto::FileResult> ImageFiles::AnswerQuery(const proto::FileQuery& query) {
+  if (!files_.HasResult(query)) ReloadAddedFiles();
   absl::StatusOr<proto::FileResult> result = files_.AnswerQuery(query);
   if (!result.ok() && has_unloaded_files_) {
     FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry entry,

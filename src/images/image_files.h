@@ -12,7 +12,8 @@ namespace flockfork {
 
 // Returns a serialized proto::ImageFiles. Refuses an image whose mounts end with its process.
 absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
-                                              const CapturedImage& image);
+                                              const CapturedImage& image,
+                                              const std::vector<std::string>& data_directories);
 
 // Asks the parent's host for what the image lacks, and adds that to the image. Thread-safe.
 class ImageFiles final : public FileOrigin {
@@ -31,6 +32,7 @@ class ImageFiles final : public FileOrigin {
  private:
   absl::Status LoadVersion(const proto::ResultRecord& version);
   absl::StatusOr<proto::FileResult> AskOriginHost(const proto::FileQuery& query) const;
+  void ReloadAddedFiles();
   TimePoint PublishWaitReason();
   TimePoint StoreIfChanged();
   absl::Status StoreAddedFiles(uint64_t merged_version_bytes);
@@ -38,6 +40,8 @@ class ImageFiles final : public FileOrigin {
   const ClusterContext& context_;
   const std::string image_id_;
   const std::string origin_host_name_;
+  const std::string origin_address_;
+  const std::string origin_id_;
   const proto::FileReaderSetup setup_;
   StoredFiles files_;
   std::stop_source stop_source_;
@@ -46,6 +50,8 @@ class ImageFiles final : public FileOrigin {
   // theirs.
   std::atomic<bool> has_unloaded_files_ = false;
   TimePoint next_store_time_;  // Used only by thread_.
+  absl::Mutex reload_mutex_;
+  TimePoint next_reload_time_ ABSL_GUARDED_BY(reload_mutex_);
   absl::Mutex mutex_;
   std::string loaded_digest_ ABSL_GUARDED_BY(mutex_);
   std::string last_failed_path_ ABSL_GUARDED_BY(mutex_);

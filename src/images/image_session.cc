@@ -91,7 +91,10 @@ class ImageSession {
     proto::StoredImageData data;
     data.set_program_description(attachment.program_description());
     data.set_default_clone_hosts(call_.store().default_clone_hosts());
-    FF_RETURN_IF_ERROR(StoreImage(context_, *image, std::move(data), cancellation.get_token()));
+    const auto& directories = call_.store().data_directories();
+    FF_RETURN_IF_ERROR(StoreImage(context_, *image, std::move(data),
+                                  {directories.begin(), directories.end()},
+                                  cancellation.get_token()));
     return call_.name().empty() ? absl::OkStatus() : AssignName(record.image_id());
   }
 

@@ -68,7 +68,9 @@ proto::StoredImageRecord MakeImageRecord(const CapturedImage& image, const std::
 }
 
 absl::Status StoreImage(const ClusterContext& context, const CapturedImage& image,
-                        proto::StoredImageData data, const std::stop_token& stop_token) {
+                        proto::StoredImageData data,
+                        const std::vector<std::string>& data_directories,
+                        const std::stop_token& stop_token) {
   const std::string image_id = absl::BytesToHexString(image.image_id);
   FF_ASSIGN_OR_RETURN(const auto hosts, context.hosts.GetLiveHosts(GetEtcdDeadline()));
   if (hosts.size() < kReplicaCount) {
@@ -76,7 +78,8 @@ absl::Status StoreImage(const ClusterContext& context, const CapturedImage& imag
         absl::StrFormat("an image needs the disks of %d hosts, but %d is up; start another host",
                         kReplicaCount, hosts.size()));
   }
-  FF_ASSIGN_OR_RETURN(*data.mutable_stored_files(), CaptureImageFiles(context, image));
+  FF_ASSIGN_OR_RETURN(*data.mutable_stored_files(),
+                      CaptureImageFiles(context, image, data_directories));
   data.set_interface_version(kImageInterfaceVersion);
   data.set_serialized_descriptor(image.descriptor->SerializeAsString());
   data.set_process_command(image.summary.command);

@@ -14,6 +14,8 @@ proto::StoredImageRecord MakeImageRecord(const CapturedImage& image, const std::
 // Writes `image` to the disks of two hosts, and then lists those in its record, which must exist.
 // `data` has what the capture does not know.
 absl::Status StoreImage(const ClusterContext& context, const CapturedImage& image,
-                        proto::StoredImageData data, const std::stop_token& stop_token);
+                        proto::StoredImageData data,
+                        const std::vector<std::string>& data_directories,
+                        const std::stop_token& stop_token);
 
 }  // namespace flockfork

@@ -16,21 +16,42 @@
 namespace flockfork {
 namespace {
 
+namespace fs = std::filesystem;
+using ReadFile = proto::ReadFileList::File;
+
 constexpr int64_t kZfsMagic = 0x2fc12fc1;
 constexpr int64_t kLocalTypes[] = {EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
                                    F2FS_SUPER_MAGIC,      TMPFS_MAGIC,     SQUASHFS_MAGIC,
                                    OVERLAYFS_SUPER_MAGIC, kZfsMagic,       EROFS_SUPER_MAGIC_V1};
+// These two bound the size of a task's result.
+constexpr size_t kMaxLookupCount = 1 << 14;
+constexpr size_t kMaxListedNameCount = 1 << 16;
 
+// An upgrade of Flockfork replaces its libraries below a stored image.
 bool IsVolatilePath(const std::string& path) {
   constexpr const char* kPrefixes[] = {"/proc/", "/run/", "/sys/"};
-  return std::ranges::any_of(kPrefixes,
+  return !path.starts_with('/') ||
+         std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return path.starts_with(prefix); }) ||
-         path.ends_with(".pyc");
+         path.ends_with(".pyc") || fs::path(path).filename().native().starts_with("libflockfork");
+}
+
+// Processes that only read a database create and delete these.
+bool IsCoordinationFile(const std::string& path) {
+  constexpr const char* kSuffixes[] = {"-journal", "-shm", "-wal", ".lck", ".lock"};
+  return std::ranges::any_of(kSuffixes, [&](const char* suffix) { return path.ends_with(suffix); });
+}
+
+// Returns 0 if the file system has none.
+int64_t ReadBirthTime(const std::string& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BTIME, &status);
+  return (status.stx_mask & STATX_BTIME) != 0 ? ToNanoseconds(status.stx_btime) : 0;
 }
 
 // A new hard link or mode sets only the change time. A rename sets it together with the directory's
 // modification time, until the next change of that directory.
-int64_t GetUpdateTime(const std::filesystem::path& path, const struct stat& status) {
+int64_t GetUpdateTime(const fs::path& path, const struct stat& status) {
   constexpr int64_t kMaxRenameNanoseconds = 10'000'000;
   const int64_t change_time_ns = ToNanoseconds(status.st_ctim);
   std::error_code error;
@@ -40,13 +61,10 @@ int64_t GetUpdateTime(const std::filesystem::path& path, const struct stat& stat
       std::abs(ToNanoseconds(directory.st_mtim) - change_time_ns) < kMaxRenameNanoseconds) {
     return change_time_ns;
   }
-  struct statx birth {};
-  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BTIME, &birth);
-  const int64_t birth_time_ns =
-      (birth.stx_mask & STATX_BTIME) != 0 ? ToNanoseconds(birth.stx_btime) : 0;
-  return std::min(change_time_ns, std::max(ToNanoseconds(status.st_mtim), birth_time_ns));
+  return std::min(change_time_ns, std::max(ToNanoseconds(status.st_mtim), ReadBirthTime(path)));
 }
 
+// The worker sees the files that the task has seen, except for the task's private writes.
 class ReadFileLister {
  public:
   explicit ReadFileLister(int64_t start_time_ns) : start_time_ns_(start_time_ns) {
@@ -54,37 +72,108 @@ class ReadFileLister {
     list_.set_boot_id(GetBootId());
   }
 
-  void AddFile(const std::string& path, const FileLogEntry& entry) {
-    struct stat status {};
-    if (stat(path.c_str(), &status) != 0) return;  // It was temporary.
-    proto::ReadFileList::File& file = *list_.add_files();
-    file.set_path(path);
+  void AddRead(const std::string& path, const FileLogEntry& entry) {
+    const Location location = LocatePath(path);
+    const struct stat& status = location.status;
+    const bool precedes_task = entry.version.change_time_ns < start_time_ns_;
+    // Otherwise another process has deleted it since.
+    if (!location.exists && !(precedes_task && status.st_dev == entry.device)) return;
+    ReadFile& file = AddFile(path, location, ReadFile::READ);
     file.set_size_bytes(entry.version.size_bytes);
     file.set_modification_time_ns(entry.modification_time_ns);
-    file.set_is_current(std::cmp_equal(status.st_size, file.size_bytes()) &&
-                        ToNanoseconds(status.st_mtim) == file.modification_time_ns());
-    const int64_t type = GetFileSystemType(path, status.st_dev);
-    const bool is_local_type = std::ranges::count(kLocalTypes, type) > 0;
-    // Beside a served root directory, another overlay is one of the host's own.
-    const bool is_served = type == OVERLAYFS_SUPER_MAGIC &&
-                           (status.st_dev == root_status_.st_dev ||
-                            GetFileSystemType("/", root_status_.st_dev) != OVERLAYFS_SUPER_MAGIC);
-    file.set_is_served(is_served);
-    file.set_is_local(is_local_type && !is_served);
+    const bool is_unchanged = location.exists &&
+                              std::cmp_equal(status.st_size, file.size_bytes()) &&
+                              ToNanoseconds(status.st_mtim) == file.modification_time_ns();
+    // A private copy is later than its original.
+    file.set_is_current(is_unchanged || !location.exists ||
+                        ToNanoseconds(status.st_ctim) >= entry.version.change_time_ns);
     // After a package upgrade, the worker has this host's /usr and its task the parent's.
     const uint64_t inode = GetComparableInode(entry.version.inode);
-    if ((is_local_type || type == NFS_SUPER_MAGIC) && inode == GetComparableInode(status.st_ino)) {
+    if (location.has_stable_inodes && inode == GetComparableInode(status.st_ino)) {
       file.set_inode(inode);
     }
-    // A later time can be that of a file which the task has made without the shim's knowledge.
-    if (file.is_current() && ToNanoseconds(status.st_ctim) < start_time_ns_) {
-      file.set_update_time_ns(GetUpdateTime(path, status));
+    // A later file can be one that the task has made without the shim's knowledge.
+    const int64_t birth_time_ns = precedes_task ? 0 : ReadBirthTime(path);
+    if (file.is_current() &&
+        (precedes_task || (birth_time_ns != 0 && birth_time_ns < start_time_ns_))) {
+      file.set_update_time_ns(
+          is_unchanged ? GetUpdateTime(path, status)
+                       : std::min(entry.version.change_time_ns, entry.modification_time_ns));
     }
+  }
+
+  void AddLookup(const std::string& path, bool was_found) {
+    if (IsCoordinationFile(path) || lookup_count_ == kMaxLookupCount) return;
+    const Location location = LocatePath(path);
+    const bool is_confirmed =
+        location.exists
+            ? S_ISREG(location.status.st_mode) &&
+                  (was_found || ToNanoseconds(location.status.st_ctim) >= start_time_ns_)
+            : !was_found;
+    if (!is_confirmed) return;
+    ++lookup_count_;
+    ReadFile& file = AddFile(path, location, was_found ? ReadFile::FOUND : ReadFile::MISSING);
+    file.set_is_current(true);
+  }
+
+  // A served listing is the same in all tasks of a fork, and could need the parent's host.
+  void AddListing(const std::string& path) {
+    if (listed_name_count_ >= kMaxListedNameCount) return;
+    const Location location = LocatePath(path);
+    if (!location.exists || location.is_served) return;
+    const UniqueFd directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    const auto names = ListDirectory(directory.Get(), kMaxListedNameCount - listed_name_count_);
+    if (!names.ok() || (listed_name_count_ += names->size()) >= kMaxListedNameCount) return;
+    proto::ReadFileList::Listing& listing = *list_.add_listings();
+    listing.set_path(path);
+    listing.set_is_local(location.is_local);
+    listing.set_modification_time_ns(ToNanoseconds(location.status.st_mtim));
+    for (const std::string& name : *names) listing.add_name_hashes(HashFileName(name));
   }
 
   const proto::ReadFileList& GetList() const { return list_; }
 
  private:
+  struct Location {
+    bool exists = false;
+    struct stat status {};  // Otherwise that of the nearest directory above the path.
+    bool is_served = false;
+    bool is_local = false;
+    bool has_stable_inodes = false;
+  };
+
+  Location LocatePath(fs::path path) {
+    Location location;
+    location.exists = stat(path.c_str(), &location.status) == 0;
+    for (bool exists = location.exists; !exists && path.has_relative_path();) {
+      path = path.parent_path();
+      exists = stat(path.c_str(), &location.status) == 0;
+    }
+    const dev_t device = location.status.st_dev;
+    const int64_t type = GetFileSystemType(path, device);
+    const bool is_local_type = std::ranges::count(kLocalTypes, type) > 0;
+    // Beside a served root directory, another overlay is one of the host's own.
+    location.is_served = type == OVERLAYFS_SUPER_MAGIC &&
+                         (device == root_status_.st_dev ||
+                          GetFileSystemType("/", root_status_.st_dev) != OVERLAYFS_SUPER_MAGIC);
+    location.is_local = is_local_type && !location.is_served;
+    location.has_stable_inodes = is_local_type || type == NFS_SUPER_MAGIC;
+    return location;
+  }
+
+  ReadFile& AddFile(const fs::path& path, const Location& location, ReadFile::Use use) {
+    ReadFile& file = *list_.add_files();
+    file.set_path(path);
+    file.set_use(use);
+    file.set_is_served(location.is_served);
+    file.set_is_local(location.is_local);
+    if (struct stat directory{};
+        use == ReadFile::READ && stat(path.parent_path().c_str(), &directory) == 0) {
+      file.set_directory_time_ns(ToNanoseconds(directory.st_mtim));
+    }
+    return file;
+  }
+
   int64_t GetFileSystemType(const std::string& path, dev_t device) {
     const auto [entry, is_new] = types_by_device_.try_emplace(device);
     if (struct statfs file_system{}; is_new && statfs(path.c_str(), &file_system) == 0) {
@@ -96,6 +185,8 @@ class ReadFileLister {
   const int64_t start_time_ns_;
   struct stat root_status_ {};
   std::map<dev_t, int64_t> types_by_device_;
+  size_t lookup_count_ = 0;
+  size_t listed_name_count_ = 0;
   proto::ReadFileList list_;
 };
 
@@ -103,21 +194,46 @@ class ReadFileLister {
 
 absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
   std::map<std::tuple<std::string, uint64_t, uint64_t, int64_t>, FileLogEntry> reads;
-  std::set<std::string> changed_paths;
-  FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, std::string path) {
-    if (entry.access == FileAccess::kChange) {
-      changed_paths.insert(std::move(path));
-    } else if (entry.access == FileAccess::kRead && !IsVolatilePath(path)) {
-      reads[{path, entry.version.inode, entry.version.size_bytes, entry.modification_time_ns}] =
-          entry;
-    }
+  std::map<FileAccess, std::set<std::string>> paths_by_access;
+  FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& text) {
+    const std::string path = SimplifyPath(text);
+    if (IsVolatilePath(path)) return;
+    paths_by_access[entry.access].insert(path);
+    if (entry.access != FileAccess::kRead) return;
+    reads[{path, entry.version.inode, entry.version.size_bytes, entry.modification_time_ns}] =
+        entry;
   }));
+  const auto has_access = [&](const std::string& path, FileAccess access) {
+    return paths_by_access[access].contains(path);
+  };
+  const auto was_changed = [&](fs::path path) {
+    while (path.has_relative_path() && !has_access(path, FileAccess::kChange)) {
+      path = path.parent_path();
+    }
+    return path.has_relative_path();
+  };
   ReadFileLister lister(start_time_ns);
   for (const auto& [key, entry] : reads) {
     const std::string& path = std::get<std::string>(key);
-    if (!changed_paths.contains(path)) lister.AddFile(path, entry);
+    if (!was_changed(path)) lister.AddRead(path, entry);
   }
-  return lister.GetList().files().empty() ? "" : lister.GetList().SerializeAsString();
+  // A path with both results can be a link of the task's own.
+  for (const std::string& path : paths_by_access[FileAccess::kFailedLookup]) {
+    if (!was_changed(path) && !has_access(path, FileAccess::kRead) &&
+        !has_access(path, FileAccess::kSuccessfulLookup)) {
+      lister.AddLookup(path, /*was_found=*/false);
+    }
+  }
+  for (const std::string& path : paths_by_access[FileAccess::kSuccessfulLookup]) {
+    if (!was_changed(path) && !has_access(path, FileAccess::kRead)) {
+      lister.AddLookup(path, /*was_found=*/true);
+    }
+  }
+  for (const std::string& path : paths_by_access[FileAccess::kListing]) {
+    if (!was_changed(path)) lister.AddListing(path);
+  }
+  const proto::ReadFileList& list = lister.GetList();
+  return list.files().empty() && list.listings().empty() ? "" : list.SerializeAsString();
 }
 
 }  // namespace flockfork

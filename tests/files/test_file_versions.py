@@ -1,6 +1,8 @@
 """The tasks of a job read one version of each file, on hosts that share no root directory."""
 
 import sys
+import time
+from pathlib import Path
 
 import pytest
 from file_views import MIRROR, assign_boot_ids, run_view_pool
@@ -106,6 +108,46 @@ def test_detached_parent_gets_no_later_shared_file(separate_view, export_directo
     result = view.run_flockfork(*command, check=False)
     assert (result.returncode, result.stdout) == (1, "")
     assert f"{label_path} after the fork point, and that file has changed since" in result.stderr
+
+
+def test_detached_parent_reads_a_recent_file_of_a_server_whose_clock_is_ahead(
+    run_pool, export_directory
+):
+    mount_point = export_directory.with_name("mount")
+    with run_view_pool(run_pool, 3, settings={"files.host_paths": [str(mount_point)]}) as view:
+        mount_script = f'{MIRROR} {export_directory} {mount_point} -5; echo $$ >"$0/pid"'
+        assign_boot_ids(view.pool, 3, mount_script)
+        view.run_script("printf '>read\\nACGT\\n' >reads.fa")
+        pid = (view.pool.directory / "host0/pid").read_text().strip()
+        replace_label(export_directory / "label", "old")
+        serve = ["serve", "labels", "--detach", "--", *format_program(mount_point / "label")]
+        view.run_program("nsenter", "-t", pid, "-m", view.pool.flockfork_path, *serve)
+        # A file whose time is later than its task's start is exempt from the comparison.
+        wait_until(lambda: time.time() > (export_directory / "label").stat().st_ctime + 5)
+        command = [*MAP, "--parent=labels", "--clones=1", "--input=reads.fa"]
+        assert view.run_flockfork(*command).stdout == ">read old\n"
+        replace_label(export_directory / "label", "new")
+        assert "since the program was detached" in view.run_flockfork(*command, check=False).stderr
+
+
+def test_clones_get_the_parent_version_of_a_file_deep_in_usr(run_pool):
+    path = "/usr/share/common-licenses/BSD"
+    mount_script = """mkdir "$0/upper" "$0/work"; echo $$ >"$0/pid"
+        mount -t overlay -o lowerdir=/usr,upperdir="$0/upper",workdir="$0/work" overlay /usr"""
+    with run_view_pool(run_pool, 2) as view:
+        assign_boot_ids(view.pool, 2, mount_script)
+
+        def read_in_clone():
+            is_served = "os.stat('/usr').st_dev == os.stat('/').st_dev"
+            with view.start_fork() as fork:
+                return fork.evaluate(f"Path({path!r}).read_text(), {is_served}")
+
+        expected = Path(path).read_text()
+        # It is served until both hosts have walked it.
+        wait_until(lambda: read_in_clone() == [expected, False])
+        pid = (view.pool.directory / "host1/pid").read_text().strip()
+        view.run_program("nsenter", "-t", pid, "-m", "sed", "-i", "y/a/b/", path)
+        assert read_in_clone() == [expected, True]
 
 
 def test_tasks_get_the_packages_of_the_parent_after_an_upgrade_of_their_host(run_pool):

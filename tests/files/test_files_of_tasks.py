@@ -122,8 +122,10 @@ def test_task_that_ignores_the_quota_of_a_subvolume_fails(run_pool):
         assign_boot_ids(view.pool, 2, mount_script)
         view.run_script(SETUP)
         options = [*OPTIONS, "--clones=1", "--max-attempts=1"]
-        for size_mib, exit_status in [(1, 0), (60, 1)]:
-            program = format_program(f"os.system('head -c {size_mib}M /dev/zero >out')")
+        # In the last case, the quota has room again at the exit, and no deletion shows that.
+        for size_mib, exit_status in [(1, 0), (60, 1), (61, 1)]:
+            script = f"head -c {size_mib}M /dev/zero >out" + "; sleep 2; : >out" * (size_mib == 61)
+            program = format_program(f"os.system({script!r})")
             command = ["map", *MAP[2:], *options, f"--collect-directory={size_mib}", "--", *program]
             result = view.run_flockfork(*command, "{}", check=False)
             assert result.returncode == exit_status, result.stderr

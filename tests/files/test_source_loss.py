@@ -2,6 +2,8 @@
 
 import hashlib
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 from file_views import run_view_pool
@@ -139,3 +141,32 @@ def test_job_that_forks_again_never_reads_a_newer_file(run_pool, interface):
             (view.shared_directory / "restarted").touch()
             assert "reference, or a directory above it, has changed" in job.communicate()[1]
             assert job.returncode == 1
+
+
+def test_standby_has_the_settings_of_basic_commands(run_pool):
+    command = "ls -l /usr >/dev/null; echo a | sed s/a/b/ | LANG=C.UTF-8 sort | awk 1"
+    script = f"""import flockfork, os, subprocess, sys, time
+cluster = flockfork.fork(1, max_attempts=1, timeout=60)
+while cluster.is_clone and not os.path.exists(sys.argv[1] + "/lost"):
+    time.sleep(0.02)
+if cluster.is_clone:
+    output = subprocess.check_output({command!r}, shell=True, env={{"PATH": "/usr/bin"}})
+    os._exit(output != b"b\\n")
+print(cluster.fork_id, flush=True)
+cluster.join_clones()"""
+    with tempfile.TemporaryDirectory() as directory:
+        settings = {"source_timeout_seconds": 8, "files.host_paths": [directory]}
+        with run_view_pool(run_pool, 3, has_boot_ids=True, settings=settings) as view:
+
+            def has_own_usr():
+                with view.start_fork(clone_count=2) as fork:
+                    expression = "os.stat('/usr').st_dev != os.stat('/').st_dev"
+                    return fork.evaluate(expression, 1) and fork.evaluate(expression, 2)
+
+            wait_until(has_own_usr)
+            parent = view.start_flockfork("run", "--", sys.executable, "-c", script, directory)
+            fork_id = parent.stdout.readline().strip()
+            wait_until(lambda: view.pool.read_json("inspect", fork_id)["memory_servers"][1:])
+            view.pool.inject_fault("host0", "kill")
+            Path(directory, "lost").touch()
+            view.pool.run_command("wait", "--timeout=100", fork_id)

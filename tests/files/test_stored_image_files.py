@@ -1,10 +1,11 @@
 """The served files of a detached parent."""
 
+import re
 import sys
 
 import pytest
 from file_views import AS_USER, assign_boot_ids, run_view_pool
-from local_pool import wait_until
+from local_pool import FLOCKFORK_PATH, wait_until
 
 # Prints the file that each read is named after.
 SCRIPT = """
@@ -71,7 +72,7 @@ def test_files_keep_their_bytes_and_outlive_the_host_of_the_parent(detached_view
     assert read_output(start_job(view, "a", "secret", "missing")) == expected_output
 
     job = start_job(view, "other/c")
-    wait_until(lambda: "/other, which only host0 has" in read_wait_reason(pool))
+    wait_until(lambda: "/other/c, which only host0 has" in read_wait_reason(pool))
     pool.inject_fault("host0", "reboot")
     assert read_output(job) == "other/c\n"
 
@@ -127,3 +128,93 @@ def test_new_tmpfs_with_a_large_listing_gives_absent_names_after_a_reboot(run_po
         job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
         output, errors = job.communicate(f">{tmp_path}/new\nA\n", timeout=120)
         assert output == "No such file or directory\n", errors
+
+
+@pytest.mark.parametrize("change", ["rm other/c", "mv other new; mv backup other; touch other/log"])
+def test_deleted_and_older_files_below_the_working_directory_are_noticed(view, change):
+    view.run_script("mkdir backup other; echo older >backup/c; echo current >other/c")
+    serve = [view.directory.name if word == "files" else word for word in SERVE]
+    view.run_flockfork(*serve)
+    view.run_script(change)
+    options = [f"--parent={view.directory.name}", "--clones=1", "--input=-", "--output=-"]
+    job = view.start_flockfork("map", *options, "--allow-split-dependence")
+    output, errors = job.communicate(">other/c\nA\n", timeout=120)
+    view.run_flockfork("remove-parent", view.directory.name)
+    assert output == "" and "/other/c, or a directory above it, has changed" in errors
+
+
+def test_old_copy_of_a_disk_gives_no_old_file(run_pool, tmp_path):
+    with run_view_pool(run_pool, 3) as view:
+        assign_boot_ids(view.pool, 3, 'echo $$ >"$0/pid"')
+        pid = (view.pool.directory / "host0/pid").read_text().strip()
+
+        def run_script(script, *arguments):
+            prefix = ["nsenter", "-t", pid, "-m", "env", f"--chdir={tmp_path}"]
+            view.run_program(*prefix, "sh", "-ec", script, "sh", *arguments)
+
+        run_script(
+            """truncate -s 16M current.img; mkfs.ext4 -q -I 256 current.img; mkdir disk
+            mount current.img disk; mkdir disk/tables; echo GRCh37 >disk/tables/build; umount disk
+            cp current.img old.img; mount current.img disk; echo GRCh38 >disk/tables/build"""
+        )
+        run_script('cd /; "$@"', view.pool.flockfork_path, *SERVE, tmp_path / "disk")
+        run_script("umount -l disk; mount old.img disk")
+        options = ["--parent=files", "--clones=1", "--clone-hosts=host2", "--output=-"]
+        job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
+        output, errors = job.communicate(f">{tmp_path}/disk/tables/build\nA\n", timeout=120)
+        assert output == "" and "/build, or a directory above it, has changed" in errors
+
+
+def test_host_of_the_parent_can_get_a_new_name(detached_view):
+    pool = detached_view.pool
+    pool.inject_fault("host0", "kill-daemon")
+    wait_until(lambda: pool.read_json("hosts")[0]["state"] == "down")
+    config_path = pool.directory / "host0/flockforkd.toml"
+    config = re.sub(r"(?m)^host_name = .*", "host_name = 'renamed'", config_path.read_text())
+    config_path.write_text(config)
+    pool.inject_fault("host0", "restart")
+    assert read_output(start_job(detached_view, "other/c")) == "other/c\n"
+
+
+def test_subprocess_of_a_task_starts_after_an_upgrade_of_the_shim(run_pool):
+    library_directory = FLOCKFORK_PATH.parents[1] / "lib"
+    # Each host has an installation of its own, of which host0's is served.
+    mount_script = f"""mkdir "$0/upper" "$0/work"; echo $$ >"$0/pid"
+        mount -t overlay -o lowerdir={library_directory},upperdir="$0/upper",workdir="$0/work" \\
+            overlay {library_directory}"""
+    script = "import os, sys; open(sys.argv[1]).read(); os.system('echo started')"
+    with run_view_pool(run_pool, 3) as view:
+        assign_boot_ids(view.pool, 3, mount_script)
+        pid = (view.pool.directory / "host0/pid").read_text().strip()
+        prefix = ["nsenter", "-t", pid, "-m"]
+        view.run_program(*prefix, view.pool.flockfork_path, *SERVE[:6], script, "{}")
+        upgrade = 'cd "$0"; for name in libflockfork*.so*; do cp -a $name new; mv new $name; done'
+        view.run_program(*prefix, "sh", "-ec", upgrade, library_directory)
+        options = ["--parent=files", "--clones=1", "--clone-hosts=host2", "--output=-"]
+        job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
+        output, errors = job.communicate(">read\nA\n", timeout=120)
+        assert output == "started\n", errors
+
+
+def test_running_job_gets_a_file_that_another_job_has_stored(run_pool):
+    with run_view_pool(run_pool, 4) as view:
+        pool, gate_path = view.pool, view.shared_directory / "gate"
+        view.run_script("mkdir other; echo stored >other/c")
+        # The task of a read with a second name waits until that path exists.
+        script = """import os, sys, time
+path, *gate_paths = open(sys.argv[1]).readline()[1:].split()
+while not all(map(os.path.exists, gate_paths)):
+    time.sleep(0.02)
+print(open(path).read(), end="")"""
+        view.run_program(*AS_USER, pool.flockfork_path, *SERVE[:6], script, "{}")
+        hosts = [f"host{index}" for index in range(4)]
+        first, second = (h for h in hosts if any(pool.get_data_directory(h).glob("images/*/res*")))
+        spare = next(host for host in hosts if host not in (first, second))
+        # A replica's host launches a job unless it is one of its clone hosts.
+        long_job = start_job(view, f"other/c {gate_path}", clone_host=f"{spare},{first}")
+        wait_until(lambda: "running" in pool.run_command("forks").stdout)
+        assert read_output(start_job(view, "other/c", clone_host=f"{spare},{second}")) == "stored\n"
+        wait_until(lambda: "has all files that its clones" in pool.read_daemon_log(first))
+        view.run_script("rm other/c")
+        gate_path.touch()
+        assert read_output(long_job) == "stored\n"

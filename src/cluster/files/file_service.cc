@@ -6,6 +6,7 @@
 #include "config/daemon_config.h"
 #include "files/generation_files.h"
 #include "files/source/detached_readers.h"
+#include "process/directory_identity.h"
 #include "proto/file_service.grpc.pb.h"
 #include "results/data_directory.h"
 #include "rpc/channel_pool.h"
@@ -17,6 +18,11 @@ namespace {
 // A holder gets its blocks from the holders before it.
 constexpr Duration kBlockArrivalTimeout = 3s;
 constexpr Duration kOriginCallTimeout = 30s;
+
+std::string ReadOriginId(const std::filesystem::path& data_directory) {
+  const DirectoryIdentity identity = ReadDirectoryIdentity(AT_FDCWD, data_directory.c_str());
+  return absl::StrCat(identity.inode, " ", identity.birth_time_ns);
+}
 
 class PoolFilePeers final : public FilePeers {
  public:
@@ -67,6 +73,7 @@ class FileService::Server final : public proto::Files::Service {
   Server(const DaemonConfig& config, const proto::HostReference& this_host,
          const DataDirectory& data_directory, ChannelPool& channels)
       : this_host_(this_host),
+        origin_id_(ReadOriginId(config.data_directory)),
         source_timeout_(config.source_timeout),
         origin_timeout_(config.files.origin_timeout),
         view_host_{config.data_directory / "layers", config.runtime_directory,
@@ -130,11 +137,15 @@ class FileService::Server final : public proto::Files::Service {
   grpc::Status ReadOriginFile(grpc::ServerContext* /*context*/,
                               const proto::OriginFileRequest* request,
                               proto::FileResult* result) override {
+    if (!request->origin_id().empty() && request->origin_id() != origin_id_) {
+      return {grpc::StatusCode::NOT_FOUND, "the image was captured on another host"};
+    }
     *result = ToFileResult(detached_readers_.AnswerQuery(request->setup(), request->query()));
     return grpc::Status::OK;
   }
 
   PoolFilePeers& GetPeers() { return peers_; }
+  const std::string& GetOriginId() const { return origin_id_; }
 
  private:
   absl::StatusOr<std::shared_ptr<GenerationFiles>> FindGeneration(const std::string& id) {
@@ -145,6 +156,7 @@ class FileService::Server final : public proto::Files::Service {
   }
 
   const proto::HostReference& this_host_;
+  const std::string origin_id_;
   const Duration source_timeout_;
   const Duration origin_timeout_;
   const ViewHost view_host_;
@@ -177,6 +189,8 @@ absl::StatusOr<proto::FileResult> FileService::ReadOriginFile(
   FF_RETURN_IF_ERROR(GetResultStatus(result));
   return result;
 }
+
+const std::string& FileService::GetOriginId() const { return server_->GetOriginId(); }
 
 grpc::Service& FileService::GetRpcService() { return *server_; }
 

@@ -36,6 +36,9 @@ class FileService {
   absl::StatusOr<proto::FileResult> ReadOriginFile(const proto::HostReference& host,
                                                    const proto::OriginFileRequest& request);
 
+  // Identifies this host's data directory, whatever name the host has.
+  const std::string& GetOriginId() const;
+
   grpc::Service& GetRpcService();
 
  private:

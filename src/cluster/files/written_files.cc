@@ -9,6 +9,8 @@
 
 #include "base/file_io.h"
 #include "cluster/file_guard/file_output_policy.h"
+#include "files/sqlite_files.h"
+#include "process/kernel_time.h"
 #include "process/mounts.h"
 #include "results/clone_log.h"
 
@@ -84,11 +86,26 @@ class ArchiveWriter {
                                                                          archive_write_free};
 };
 
+// The open of a database copies it, and each write sets the copy's modification time.
+bool IsPartOfUnchangedDatabase(const PrivateLayers::Entry& entry) {
+  const std::string name = GetDatabasePath(entry.name);
+  const bool is_database = name == entry.name;
+  if (!IsSqliteDatabase(entry.directory_fd, name)) return false;
+  if (entry.name.ends_with("-shm") || (!is_database && entry.status.st_size == 0)) return true;
+  const absl::StatusOr<UniqueFd> file =
+      OpenWithoutLinks(entry.layer.lower_directory.Get(),
+                       RebasePath(entry.path, entry.layer.view_path, "/"), O_PATH | O_NOFOLLOW);
+  struct stat original {};
+  return file.ok() && fstat(file->Get(), &original) == 0 &&
+         original.st_size == entry.status.st_size &&
+         ToNanoseconds(original.st_mtim) == ToNanoseconds(entry.status.st_mtim);
+}
+
 }  // namespace
 
 bool IsWrittenFile(const PrivateLayers::Entry& entry) {
   return (S_ISREG(entry.status.st_mode) || S_ISLNK(entry.status.st_mode)) &&
-         !IsNonOutputPath(entry.path);
+         !IsNonOutputPath(entry.path) && !IsPartOfUnchangedDatabase(entry);
 }
 
 absl::StatusOr<std::string> ArchiveWrittenFiles(const PrivateLayers& layers,

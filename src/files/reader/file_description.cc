@@ -17,6 +17,7 @@
 #include "checkpoint/files/fanotify_group.h"
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
+#include "files/sqlite_files.h"
 #include "process/kernel_time.h"
 #include "system/procfs.h"
 
@@ -177,6 +178,19 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
   return !attributes.has_changed() || is_transient || !S_ISREG(status.stx_mode) ||
          version.size_bytes() != 0 || !IsAfterFork(version.modification_time_ns()) ||
          version.birth_time_ns() == 0 || IsAfterFork(version.birth_time_ns());
+}
+
+// A checkpoint, which moves commits out of the log, changes the database itself.
+bool FileDescriber::IsDisposableDatabaseFile(int directory_fd, const std::string& name) const {
+  const std::string database_name = GetDatabasePath(name);
+  struct statx status {};
+  if (database_name == name || !IsSqliteDatabase(directory_fd, database_name) ||
+      faccessat(directory_fd, ".", W_OK, AT_EACCESS) != 0 ||
+      !ReadFileStatus(directory_fd, name.c_str(), AT_STATX_FORCE_SYNC, status)) {
+    return false;
+  }
+  return name.ends_with("-shm") || status.stx_size == 0 ||
+         IsAfterFork(GetInodeVersion(status).birth_time_ns());
 }
 
 std::string FileDescriber::GetChangedDirectoryHandle(int directory_fd) const {

@@ -24,6 +24,10 @@ class FileDescriber {
   bool DescribeFile(int directory_fd, const std::string& name,
                     proto::FileAttributes& attributes) const;
 
+  // Whether `name` is a file that any reader of an SQLite database creates or changes, and that a
+  // clone can create again without losing a commit of the fork instant.
+  bool IsDisposableDatabaseFile(int directory_fd, const std::string& name) const;
+
   // Returns the result of GetFileHandle if the directory's entries have changed since the fork.
   std::string GetChangedDirectoryHandle(int directory_fd) const;
 

@@ -94,7 +94,11 @@ absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint
        (actual.inode() == expected.inode() ||
         (GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC &&
          (actual.birth_time_ns() != 0 || actual.change_time_ns() == expected.change_time_ns()))));
-  if (!is_same || status.stx_nlink == 0) return MakeChangedFileError(query.path());
+  // Only an earlier copy of the disk lowers a change time.
+  const bool is_earlier = actual.birth_time_ns() == expected.birth_time_ns() &&
+                          actual.birth_time_ns() != 0 &&
+                          actual.change_time_ns() < expected.change_time_ns();
+  if (!is_same || is_earlier || status.stx_nlink == 0) return MakeChangedFileError(query.path());
   return directory;
 }
 
@@ -106,6 +110,11 @@ absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
         directory, OpenDirectory(std::filesystem::path(query.path()).parent_path(), O_PATH, query));
     answer.set_error_number(directory.IsValid() ? 0 : EACCES);
     if (!directory.IsValid()) return absl::OkStatus();
+  }
+  if (describer_.IsDisposableDatabaseFile(directory.Get(),
+                                          std::filesystem::path(query.path()).filename())) {
+    answer.set_error_number(ENOENT);
+    return absl::OkStatus();
   }
   if (DescribeEntry(directory.Get(), query.path(), *answer.mutable_attributes())) {
     return absl::OkStatus();
@@ -183,6 +192,7 @@ absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
   answer.set_is_exhaustive(GetFileSystemKind(directory_fd) != FileSystemKind::kOther &&
                            faccessat(directory_fd, ".", X_OK, AT_EACCESS) == 0);
   for (const auto& [name, listed_entry] : entries_by_name) {
+    if (describer_.IsDisposableDatabaseFile(directory_fd, name)) continue;
     proto::FileAnswer::Entry& entry = *answer.add_entries();
     entry.set_name(name);
     entry.set_type(listed_entry.type);

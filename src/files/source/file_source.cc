@@ -1,8 +1,9 @@
 #include "files/source/file_source.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/match.h>
 #include <sys/stat.h>
+
+#include <deque>
 
 #include "checkpoint/files/fanotify_group.h"
 #include "files/file_lookup.h"
@@ -17,18 +18,20 @@ namespace {
 constexpr size_t kMinRelayedBytes = size_t{32} << 10;
 
 constexpr Duration kPendingQueryTimeout = 30s;
+constexpr size_t kMaxTreeEntryCount = 4096;
 
 // What a shell, a dynamic linker or mkstemp(3) looks for. With these answers, a clone on a host
 // with the parent's packages can run programs after the loss of the parent's host.
 constexpr const char* kCommonDirectories[] = {
-    "/dev/shm",       "/etc/alternatives", "/tmp",    "/usr/local/bin",
-    "/usr/local/lib", "/usr/local/sbin",   "/var/tmp"};
-constexpr const char* kCommonFiles[] = {"/etc/group", "/etc/ld.so.cache", "/etc/nsswitch.conf",
-                                        "/etc/passwd"};
+    "/dev/shm",       "/etc/alternatives", "/etc/selinux",    "/tmp",
+    "/usr/local/bin", "/usr/local/lib",    "/usr/local/sbin", "/var/tmp"};
+constexpr const char* kCommonFiles[] = {
+    "/etc/alternatives/awk", "/etc/group",         "/etc/ld.so.cache", "/etc/locale.alias",
+    "/etc/localtime",        "/etc/nsswitch.conf", "/etc/passwd",      "/etc/selinux/config"};
 
 // The parent writes these at its own later imports, and Python works without them.
 bool IsChangedPythonCache(const std::string& path, const proto::FileAttributes& attributes) {
-  return attributes.has_changed() && absl::StrContains(path + "/", "/__pycache__/");
+  return attributes.has_changed() && IsPythonCache(path);
 }
 
 bool NeedsData(const proto::FileRequest::Item& item, const proto::FileResult& result) {
@@ -66,6 +69,38 @@ FileSource::FileSource(std::shared_ptr<FileOrigin> origin, const proto::Descript
 void FileSource::AddMountListings(const MountTable& mounts) {
   for (const auto& [path, mount] : mounts.GetMounts()) {
     if (IsLocalDataMount(mount)) startup_directories_.push_back(path);
+  }
+}
+
+void FileSource::ListDirectoryTrees(const std::vector<std::string>& paths,
+                                    const MountTable& mounts) {
+  const auto resolve = std::bind_front(&FileSource::ResolveAnswer, this);
+  const auto is_local = [&](const std::string& path) {
+    return IsLocalDataMount(mounts.FindMount(path));
+  };
+  std::deque<FileNode> queue;
+  for (const std::string& path : paths) {
+    if (!path.starts_with('/') || !is_local(path)) continue;
+    const absl::StatusOr<FileNode> node = LookUpPath(resolve, path);
+    if (node.ok() && node->error_number == 0) queue.push_back(*node);
+  }
+  absl::flat_hash_set<std::string> listed_paths;
+  for (size_t entry_count = 0; !queue.empty() && entry_count < kMaxTreeEntryCount;
+       queue.pop_front()) {
+    const FileNode& directory = queue.front();
+    if (!S_ISDIR(directory.attributes->mode()) || !listed_paths.insert(directory.path).second) {
+      continue;
+    }
+    const auto index = resolve(MakeQuery(proto::FileQuery::INDEX, directory));
+    ++entry_count;
+    if (!index.ok()) continue;
+    for (const proto::FileAnswer::Entry& entry : (*index)->entries()) {
+      const std::string path = JoinPath(directory.path, entry.name());
+      if (++entry_count > kMaxTreeEntryCount && !entry.has_attributes()) break;
+      if (!is_local(path)) continue;
+      const absl::StatusOr<FileNode> node = LookUpName(resolve, directory, entry.name());
+      if (node.ok() && node->error_number == 0) queue.push_back(*node);
+    }
   }
 }
 
@@ -173,12 +208,13 @@ proto::FileReply FileSource::AnswerQueries(const proto::FileRequest& request) {
   return reply;
 }
 
+absl::StatusOr<const proto::FileAnswer*> FileSource::ResolveAnswer(const proto::FileQuery& query) {
+  FF_ASSIGN_OR_RETURN(const FileClient::Result result, ResolveQuery(query, /*needs_data=*/false));
+  return result.answer;
+}
+
 void FileSource::AnswerStartupQueries() {
-  const auto resolve =
-      [this](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
-    FF_ASSIGN_OR_RETURN(const FileClient::Result result, ResolveQuery(query, /*needs_data=*/false));
-    return result.answer;
-  };
+  const auto resolve = std::bind_front(&FileSource::ResolveAnswer, this);
   proto::FileQuery system_query;
   system_query.set_kind(proto::FileQuery::OPERATING_SYSTEM);
   resolve(system_query).IgnoreError();

@@ -19,6 +19,9 @@ class FileSource {
   // Adds the listings of the local mounts' roots to the start of the log, so that an erased volume
   // does not pass for an empty one later. Call it before any other function.
   void AddMountListings(const MountTable& mounts);
+  // Fixes the names and versions below the canonical `paths` on local disks, breadth first and up
+  // to a limit. An older file or a deletion leaves no timestamp that a later query could notice.
+  void ListDirectoryTrees(const std::vector<std::string>& paths, const MountTable& mounts);
 
   proto::FileReply AnswerQueries(const proto::FileRequest& request);
   // The log starts with what every clone needs to start and to run programs.
@@ -26,6 +29,7 @@ class FileSource {
 
  private:
   absl::StatusOr<FileClient::Result> ResolveQuery(const proto::FileQuery& query, bool needs_data);
+  absl::StatusOr<const proto::FileAnswer*> ResolveAnswer(const proto::FileQuery& query);
   proto::FileResult CreateResult(const proto::FileQuery& query, bool needs_data);
   void AssignHolders(const proto::FileRequest& request, proto::FileReply& reply);
   void CompleteAnswer(const proto::FileQuery& query, proto::FileAnswer& answer);

@@ -15,6 +15,7 @@
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
 #include "files/source/mapped_writes.h"
+#include "files/system_files.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
 
@@ -23,6 +24,7 @@ namespace {
 
 constexpr int kMaxReaderCount = 8;
 constexpr Duration kQueryTimeout = 30s;
+constexpr Duration kSystemWalkTimeout = 500ms;
 constexpr size_t kMaxResultBytes = size_t{60} << 20;
 
 proto::FileReaderSetup DescribeParent(const proto::Descriptor& descriptor) {
@@ -189,6 +191,14 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
   proto::FileResult result;
   if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
     result.mutable_answer()->set_digest(GetOperatingSystemDigest(roots_->fork_time_ns));
+    return result;
+  }
+  if (query.kind() == proto::FileQuery::SYSTEM_FILES) {
+    const std::optional<std::string> digest = SystemFiles::GetInstance().WaitForDigest(
+        Clock::now() + kSystemWalkTimeout, roots_->fork_time_ns);
+    // Unlike Unavailable, this ends the client's call, and shows that this host is up.
+    if (!digest.has_value()) return absl::OutOfRangeError("the walk of /usr has not ended");
+    result.mutable_answer()->set_digest(*digest);
     return result;
   }
   absl::call_once(watch_flag_, &ReaderPool::StartWatches, this);

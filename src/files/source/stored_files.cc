@@ -6,12 +6,17 @@ absl::StatusOr<proto::FileResult> StoredFiles::AnswerQuery(const proto::FileQuer
   {
     const absl::MutexLock lock(&mutex_);
     const auto entry = results_.find(query.SerializeAsString());
-    if (entry != results_.end()) return entry->second;
+    if (entry != results_.end()) return entry->second.result;
   }
   FF_ASSIGN_OR_RETURN(proto::FileResult result, ask_origin_(query));
   *result.mutable_answer()->mutable_query() = query;
   if (AddResult(result, /*is_stored=*/false)) on_addition_();
   return result;
+}
+
+bool StoredFiles::HasResult(const proto::FileQuery& query) const {
+  const absl::MutexLock lock(&mutex_);
+  return results_.contains(query.SerializeAsString());
 }
 
 bool StoredFiles::AddResult(const proto::FileResult& result, bool is_stored) {
@@ -20,11 +25,14 @@ bool StoredFiles::AddResult(const proto::FileResult& result, bool is_stored) {
       result.has_data() && result.answer().query().expected_version().size_bytes() > kMaxBytes / 4;
   const size_t result_bytes = result.ByteSizeLong();
   const absl::MutexLock lock(&mutex_);
-  if ((!is_stored && size_bytes_ + result_bytes > (is_large_file ? kMaxBytes / 2 : kMaxBytes)) ||
-      !results_.try_emplace(result.answer().query().SerializeAsString(), result).second) {
+  if (!is_stored && size_bytes_ + result_bytes > (is_large_file ? kMaxBytes / 2 : kMaxBytes)) {
     return false;
   }
-  size_bytes_ += result_bytes;
+  const auto [position, is_new] = results_.try_emplace(result.answer().query().SerializeAsString());
+  Entry& entry = position->second;
+  if (!is_new && (entry.is_stored || !is_stored)) return false;
+  size_bytes_ += result_bytes - entry.result.ByteSizeLong();
+  entry = {result, is_stored};
   return true;
 }
 
@@ -35,7 +43,7 @@ void StoredFiles::AddResults(const proto::FileReply& results) {
 proto::FileReply StoredFiles::ListResults() const {
   proto::FileReply results;
   const absl::MutexLock lock(&mutex_);
-  for (const auto& [key, result] : results_) *results.add_results() = result;
+  for (const auto& [key, entry] : results_) *results.add_results() = entry.result;
   return results;
 }
 

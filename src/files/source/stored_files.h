@@ -24,20 +24,26 @@ class StoredFiles final : public FileOrigin {
       : ask_origin_(std::move(ask_origin)), on_addition_(std::move(on_addition)) {}
 
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
+  bool HasResult(const proto::FileQuery& query) const;
 
-  // An earlier result of the same query stays. kMaxBytes does not apply, because the next version
-  // of the image's files must keep what another host has stored.
+  // These replace only what `ask_origin` has given. kMaxBytes does not apply, because the next
+  // version of the image's files must keep what another host has stored.
   void AddResults(const proto::FileReply& results);
   proto::FileReply ListResults() const;
 
  private:
+  struct Entry {
+    proto::FileResult result;
+    bool is_stored = false;
+  };
+
   bool AddResult(const proto::FileResult& result, bool is_stored);
 
   const QueryFunction ask_origin_;
   const std::function<void()> on_addition_;
   mutable absl::Mutex mutex_;
   // Keyed by the whole query, which names the version of its file.
-  std::map<std::string, proto::FileResult> results_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Entry> results_ ABSL_GUARDED_BY(mutex_);
   size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

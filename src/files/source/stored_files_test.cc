@@ -29,5 +29,16 @@ TEST(StoredFilesTest, FullStoreKeepsTheResultsOfAnotherHostButNoFurtherOneOfItsO
   EXPECT_EQ(files.ListResults().results_size(), 4);
 }
 
+TEST(StoredFilesTest, StoredResultReplacesThatOfTheOrigin) {
+  proto::FileResult result;
+  result.set_data("later");
+  StoredFiles files([&](const proto::FileQuery&) { return result; });
+  EXPECT_EQ(files.AnswerQuery({})->data(), "later");
+  proto::FileReply stored;
+  stored.add_results()->set_data("stored");
+  files.AddResults(stored);
+  EXPECT_EQ(files.AnswerQuery({})->data(), "stored");
+}
+
 }  // namespace
 }  // namespace flockfork

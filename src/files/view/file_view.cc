@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 
+#include "base/installation.h"
 #include "base/random.h"
 #include "files/disk_space_watch.h"
 #include "files/operating_system.h"
+#include "files/system_files.h"
 #include "files/view/view_file_system.h"
 #include "system/procfs.h"
 
@@ -15,6 +17,11 @@ constexpr const char* kHostIdentityPaths[] = {"/etc/hostname", "/etc/hosts", "/e
                                               "/etc/resolv.conf", "/run"};
 // A file system of the parent can delay its startup answers, most of which are optional.
 constexpr Duration kStartupLogTimeout = 1s;
+// Until both walks of /usr have ended, it is served.
+constexpr Duration kSystemWalkTimeout = 20s;
+constexpr Duration kSystemQueryTimeout = 5s;
+constexpr const char* kShimNames[] = {"libflockfork_map.so", "libflockfork.so.0",
+                                      "libflockfork_huge_pages.so", "flockfork"};
 
 absl::StatusOr<MountTable> ReadHostMounts() {
   FF_ASSIGN_OR_RETURN(const std::string text, ReadProcFile(getpid(), "mountinfo"));
@@ -28,6 +35,23 @@ bool NeedsFileSystem(const proto::Descriptor& descriptor, const ViewPlan& plan) 
   return descriptor.confinement().has_own_mounts() ||
          std::ranges::any_of(
              plan, [](const auto& entry) { return entry.second.source == MountSource::kServed; });
+}
+
+bool ServesSystemVolume(const ViewPlan& plan) {
+  return std::ranges::any_of(plan, [](const auto& entry) {
+    return entry.second.source == MountSource::kServed && entry.second.mount.is_system_volume();
+  });
+}
+
+// Each subprocess of a task loads the shim, which an upgrade replaces below a stored image.
+void AddShimPaths(const proto::Descriptor& descriptor, ViewPolicy& policy) {
+  const std::filesystem::path directory = GetLibraryDirectory();
+  if (descriptor.confinement().has_own_mounts() ||
+      std::ranges::count(descriptor.loaded_libraries(), (directory / kShimNames[0]).native(),
+                         &proto::LoadedLibrary::path) == 0) {
+    return;
+  }
+  for (const char* name : kShimNames) policy.host_paths.push_back({directory / name});
 }
 
 }  // namespace
@@ -65,11 +89,38 @@ bool FileView::HasServedMounts(const proto::Descriptor& descriptor) const {
          NeedsFileSystem(descriptor, PlanView(descriptor, *host_mounts, CreatePolicy()));
 }
 
+bool FileView::HasSameSystemFiles(TimePoint deadline) {
+  const TimePoint start_time = Clock::now();
+  deadline = start_time + std::min(kSystemWalkTimeout, (deadline - start_time) / 2);
+  SystemFiles& own_files = SystemFiles::GetInstance();
+  own_files.WaitForDigest(start_time);
+  proto::FileQuery query;
+  query.set_kind(proto::FileQuery::SYSTEM_FILES);
+  while (!is_source_silent_) {
+    const TimePoint silence_time = Clock::now() + kSystemQueryTimeout;
+    const auto result = client_.FetchResult(
+        query, [&] { return Clock::now() >= std::min(silence_time, deadline); });
+    if (result.ok()) {
+      const std::string& digest = result->answer->digest();
+      return !digest.empty() && digest == own_files.WaitForDigest(deadline);
+    }
+    is_source_silent_ = !absl::IsOutOfRange(result.status());
+    if (Clock::now() >= deadline) break;
+  }
+  // No host could serve /usr either.
+  return is_source_silent_;
+}
+
 // This host's packages can be upgraded between two tasks.
-ViewPlan FileView::CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts) {
-  policy_->has_same_operating_system = !host_.serves_all_mounts &&
-                                       !operating_system_digest_.empty() &&
-                                       operating_system_digest_ == GetOperatingSystemDigest();
+ViewPlan FileView::CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts,
+                              TimePoint deadline) {
+  policy_->has_same_operating_system = false;
+  ViewPlan plan = PlanView(descriptor, host_mounts, *policy_);
+  if (host_.serves_all_mounts || operating_system_digest_.empty() || !ServesSystemVolume(plan) ||
+      operating_system_digest_ != GetOperatingSystemDigest() || !HasSameSystemFiles(deadline)) {
+    return plan;
+  }
+  policy_->has_same_operating_system = true;
   return PlanView(descriptor, host_mounts, *policy_);
 }
 
@@ -116,14 +167,17 @@ absl::StatusOr<std::shared_ptr<ProcessView>> FileView::PrepareProcess(
       host_.layer_directory / absl::StrFormat("layers-%016x", GenerateRandom<uint64_t>()));
   view->serves_all_mounts = host_.serves_all_mounts;
   const absl::MutexLock lock(&mutex_);
-  if (!policy_.has_value()) policy_ = CreatePolicy();
+  if (!policy_.has_value()) {
+    policy_ = CreatePolicy();
+    AddShimPaths(descriptor, *policy_);
+  }
   policy_->has_private_writes = has_private_writes;
-  view->plan = CreatePlan(descriptor, host_mounts);
+  view->plan = CreatePlan(descriptor, host_mounts, deadline);
   if (!view->plan.empty()) view->disk_space_watch = WatchDiskSpace(host_.layer_directory);
   if (!NeedsFileSystem(descriptor, view->plan)) return view;
   if (file_system_ == nullptr) {
     FF_RETURN_IF_ERROR(FetchStartupAnswers(deadline));
-    view->plan = CreatePlan(descriptor, host_mounts);
+    view->plan = CreatePlan(descriptor, host_mounts, deadline);
   }
   view->server = &file_system_->GetServer();
   FF_ASSIGN_OR_RETURN(view->served_mount, view->server->CreateMount());

@@ -46,8 +46,9 @@ class FileView {
 
  private:
   ViewPolicy CreatePolicy() const;
-  ViewPlan CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  ViewPlan CreatePlan(const proto::Descriptor& descriptor, const MountTable& host_mounts,
+                      TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool HasSameSystemFiles(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status FetchStartupAnswers(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ViewHost& host_;
@@ -57,6 +58,7 @@ class FileView {
   absl::Mutex mutex_;
   std::optional<ViewPolicy> policy_ ABSL_GUARDED_BY(mutex_);
   std::string operating_system_digest_ ABSL_GUARDED_BY(mutex_);  // The parent's.
+  bool is_source_silent_ ABSL_GUARDED_BY(mutex_) = false;        // It has not described its /usr.
   std::unique_ptr<ViewFileSystem> file_system_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -251,8 +251,12 @@ void ViewFileSystem::HandleRead(fuse_req_t request, const FileNode& node, size_t
   RunOperation(request, [=, &node](const Fetcher& fetcher) -> absl::StatusOr<Reply> {
     std::string bytes;
     for (uint64_t position = offset; position < end; position = offset + bytes.size()) {
-      FF_ASSIGN_OR_RETURN(FileClient::Result part,
-                          fetcher.ReadBytes(node, position, end - position));
+      absl::StatusOr<FileClient::Result> result = fetcher.ReadBytes(node, position, end - position);
+      // Python then compiles the source.
+      if (absl::IsDataLoss(result.status()) && IsPythonCache(node.path)) {
+        return [=] { fuse_reply_err(request, ESTALE); };
+      }
+      FF_ASSIGN_OR_RETURN(FileClient::Result part, std::move(result));
       if (const int error_number = part.answer->error_number(); error_number != 0) {
         return [=] { fuse_reply_err(request, error_number); };
       }

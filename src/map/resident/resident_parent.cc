@@ -10,6 +10,7 @@
 #include "client/parent_limits.h"
 #include "client/parent_listener.h"
 #include "map/parent/suspended_program.h"
+#include "map/resident/captured_files.h"
 #include "map/resident/loaded_files.h"
 #include "map/stop_signals.h"
 #include "output/cleanup_process.h"
@@ -54,7 +55,14 @@ absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_
   FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, DescribeResidentProgram(suspended));
   program.set_capture_time_ns(absl::GetCurrentTimeNanos());
   program.set_capture_boot_id(GetBootId());
+  const auto data_paths = ListDataPaths(options.command, program.working_directory());
+  AddCapturedFiles(data_paths, program);
   proto::ImageCall::Store store;
+  for (const std::filesystem::path& path : data_paths) {
+    if (std::error_code error; is_directory(path, error)) {
+      store.add_data_directories(canonical(path, error));
+    }
+  }
   FF_ASSIGN_OR_RETURN(*store.mutable_capture_id(), suspended.CaptureProgram());
   store.set_command(FormatCommand(options).substr(0, kMaxCommandBytes));
   store.set_parent_id(parent_id);

@@ -8,6 +8,7 @@
 #include <link.h>
 #include <sys/auxv.h>
 
+#include <atomic>
 #include <cstring>
 #include <set>
 
@@ -16,6 +17,7 @@
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/runtime/private_heap.h"
 #include "map/shim/runtime/shim_directory.h"
+#include "map/shim/shim.h"
 #include "protocol/map/tracer_command.h"
 
 namespace flockfork {
@@ -94,11 +96,10 @@ std::optional<TracerCall> CreateTracerCall(const std::string& program_path,
   return call;
 }
 
-}  // namespace
+std::atomic<size_t> known_module_count = 0;
 
-absl::Status LogLoadedModules(bool is_at_start) {
-  if (!HasResidentLog()) return absl::OkStatus();
-  const PrivateHeapScope private_heap;
+// In the order in which they were loaded.
+std::vector<std::string> ListModulePaths() {
   std::vector<std::string> paths = {reinterpret_cast<const char*>(getauxval(AT_EXECFN))};
   const auto add_path = [](dl_phdr_info* module, size_t /*size*/, void* list) {
     if (std::strchr(module->dlpi_name, '/') != nullptr) {
@@ -107,6 +108,27 @@ absl::Status LogLoadedModules(bool is_at_start) {
     return 0;
   };
   dl_iterate_phdr(add_path, &paths);
+  return paths;
+}
+
+// An interposer of dlopen(3) would change the search path, which depends on the caller.
+[[gnu::destructor]] void LogModulesOfTask() {
+  if (!HasTaskLog()) return;
+  CallShim([](Shim& shim) {
+    const std::vector<std::string> paths = ListModulePaths();
+    for (size_t index = known_module_count; index < paths.size(); ++index) {
+      shim.InterceptAccess(FileAccess::kRead, AT_FDCWD, paths[index].c_str());
+    }
+  });
+}
+
+}  // namespace
+
+absl::Status LogLoadedModules(bool is_at_start) {
+  const PrivateHeapScope private_heap;
+  const std::vector<std::string> paths = ListModulePaths();
+  known_module_count = paths.size();
+  if (!HasFileLog()) return absl::OkStatus();
   for (const std::string& path : paths) {
     // The working directory can have changed since.
     if (!is_at_start && !path.starts_with('/')) continue;

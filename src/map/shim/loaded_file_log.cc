@@ -20,12 +20,15 @@ constexpr int kTaskLogFd = kFileLogFd + 1;
 constexpr int kDatabaseFlags = O_RDWR | O_NOFOLLOW;
 
 std::atomic<bool> has_opened_database = false;
+std::atomic<bool> has_task_log = false;
 
 // 0 outside a task.
 std::atomic<pid_t>& GetTaskPid() {
   static std::atomic<pid_t> pid = [] {
     const PrivateHeapScope private_heap;
-    return FindClonePid().value_or(0);
+    const pid_t clone_pid = FindClonePid().value_or(0);
+    has_task_log = clone_pid != 0;
+    return clone_pid;
   }();
   return pid;
 }
@@ -65,14 +68,44 @@ void WaitForNextClockTick(int64_t change_time_ns) {
 
 // Python only compares the status of a module's source with the header of its bytecode.
 absl::Status LogPythonSource(int directory_fd, const char* path) {
-  if (!std::string_view(path).ends_with(".pyc") || !HasResidentLog()) return absl::OkStatus();
+  if (!std::string_view(path).ends_with(".pyc") || !HasFileLog()) return absl::OkStatus();
   const PrivateHeapScope private_heap;
   const std::filesystem::path directory = std::filesystem::path(path).parent_path();
-  if (directory.filename() != "__pycache__") return absl::OkStatus();
   const std::string name = std::filesystem::path(path).filename();
-  const std::string source_path =
-      directory.parent_path() / (name.substr(0, name.find('.')) + ".py");
-  return LogFileAccess(FileAccess::kRead, directory_fd, source_path.c_str());
+  const std::string source_name = name.substr(0, name.find('.')) + ".py";
+  if (directory.filename() == "__pycache__") {
+    const std::string source_path = directory.parent_path() / source_name;
+    return LogFileAccess(FileAccess::kRead, directory_fd, source_path.c_str());
+  }
+  // With PYTHONPYCACHEPREFIX, the source's absolute path follows that prefix.
+  const std::string text = directory / source_name;
+  for (size_t index = 0; (index = text.find('/', index + 1)) != std::string::npos;) {
+    if (access(&text[index], F_OK) != 0) continue;
+    FF_RETURN_IF_ERROR(LogFileAccess(FileAccess::kRead, AT_FDCWD, &text[index]));
+  }
+  return absl::OkStatus();
+}
+
+// Returns false for most repetitions of a `hash`.
+bool IsFirstUse(size_t hash) {
+  static std::array<std::atomic<size_t>, 4096> logged_hashes;
+  return logged_hashes[hash % logged_hashes.size()].exchange(hash) != hash;
+}
+
+absl::Status LogLookup(FileAccess access, int directory_fd, const char* path) {
+  // A walk of a large tree must not exceed the size of the log.
+  constexpr int kMaxLookupCount = 1 << 16;
+  static std::atomic<int> lookup_count = 0;
+  if (GetTaskPid() == 0 || *path == '\0' || lookup_count >= kMaxLookupCount) {
+    return absl::OkStatus();
+  }
+  const PrivateHeapScope private_heap;
+  const std::string text = GetAbsolutePath(directory_fd, path);
+  if (text.empty() || !IsFirstUse(std::hash<std::string>()(text) + static_cast<size_t>(access))) {
+    return absl::OkStatus();
+  }
+  ++lookup_count;
+  return AppendEntry({.access = access}, text);
 }
 
 }  // namespace
@@ -84,12 +117,18 @@ const char* GetResidentLogPath() {
 
 bool HasResidentLog() { return GetResidentLogPath() != nullptr && !FindClonePid().has_value(); }
 
+bool HasFileLog() { return GetTaskPid() != 0 || HasResidentLog(); }
+
+bool HasTaskLog() { return has_task_log; }
+
 void StartTaskLog(int log_fd) {
   if (fcntl(kTaskLogFd, F_GETFD) < 0) dup3(log_fd, kTaskLogFd, O_CLOEXEC);
   GetTaskPid() = getpid();
+  has_task_log = true;
 }
 
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
+  if (access >= FileAccess::kSuccessfulLookup) return LogLookup(access, directory_fd, path);
   if (GetTaskPid() != 0 ? access == FileAccess::kLinkResolution : !HasResidentLog()) {
     return absl::OkStatus();
   }
@@ -97,7 +136,8 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
   struct stat status {};
   const bool exists = fstatat(directory_fd, path, &status, /*flags=*/0) == 0;
   if (access == FileAccess::kRead && !(exists && S_ISREG(status.st_mode))) {
-    return absl::OkStatus();
+    return !exists && errno == ENOENT ? LogLookup(FileAccess::kFailedLookup, directory_fd, path)
+                                      : absl::OkStatus();
   }
   std::string text = GetAbsolutePath(directory_fd, path);
   if (text.empty()) return absl::OkStatus();
@@ -122,6 +162,9 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
 
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
+    if ((flags & O_PATH) == 0) {
+      FF_RETURN_IF_ERROR(LogLookup(FileAccess::kListing, directory_fd, path));
+    }
     return LogFileAccess(FileAccess::kLinkResolution, directory_fd, path);
   }
   if ((flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_EXCL)) == 0) {
@@ -145,14 +188,12 @@ absl::Status LogInterposedOpen(int directory_fd, const char* path, int flags) {
 bool HasOpenedDatabase() { return has_opened_database && GetTaskPid() == 0; }
 
 absl::Status LogDatabaseWrite(int fd) {
-  // One entry for each path is enough, and a database can get millions of writes.
-  static std::array<std::atomic<size_t>, 4096> logged_hashes;
   const int flags = fcntl(fd, F_GETFL);
   if (flags < 0 || (flags & kDatabaseFlags) != kDatabaseFlags) return absl::OkStatus();
   const PrivateHeapScope private_heap;
   const std::string path = GetDescriptorTarget(fd);
-  const size_t hash = std::hash<std::string>()(path);
-  if (logged_hashes[hash % logged_hashes.size()].exchange(hash) == hash) return absl::OkStatus();
+  // One entry for each path is enough, and a database can get millions of writes.
+  if (!IsFirstUse(std::hash<std::string>()(path))) return absl::OkStatus();
   return LogFileAccess(FileAccess::kDatabaseWrite, AT_FDCWD, path.c_str());
 }
 

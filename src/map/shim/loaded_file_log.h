@@ -11,6 +11,11 @@ bool HasResidentLog();
 // Returns null unless the process descends from a resident parent's command.
 const char* GetResidentLogPath();
 
+// Returns whether the process has that log or a task's.
+bool HasFileLog();
+// Returns whether the process is known to belong to a task. Async-signal-safe.
+bool HasTaskLog();
+
 // Makes this process, which is that of a task, and its descendants log to the file of `log_fd`.
 void StartTaskLog(int log_fd);
 

@@ -78,6 +78,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
     return absl::StrContains(command_line, input.argument);
   });
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
+  if (clone_pid_ != 0) ExitIfFailed(LogLoadedModules(/*is_at_start=*/true));
   if (!has_input_argument_ || clone_pid_ != 0) return;
   RecordLauncherDescriptors();
   // CheckSandbox would refuse a Go launcher for its flockfork-trace.

@@ -63,6 +63,15 @@ class TracedCall {
         [[fallthrough]];
       case SYS_unlinkat:
         return LogChange(read_path_at(0));
+      case SYS_access:
+      case SYS_lstat:
+      case SYS_stat:
+        return HasFileLog() ? LogLookup(read_path(0)) : absl::OkStatus();
+      case SYS_faccessat:
+      case SYS_faccessat2:
+      case SYS_newfstatat:
+      case SYS_statx:
+        return HasFileLog() ? LogLookup(read_path_at(0)) : absl::OkStatus();
       case SYS_chdir:
       case SYS_readlink:
         return LogAccess(FileAccess::kLinkResolution, read_path(0));
@@ -98,6 +107,11 @@ class TracedCall {
 
   static absl::Status LogAccess(FileAccess access, const std::string& path) {
     return path.empty() ? absl::OkStatus() : LogFileAccess(access, AT_FDCWD, path.c_str());
+  }
+
+  static absl::Status LogLookup(const std::string& path) {
+    if (access(path.c_str(), F_OK) == 0) return LogAccess(FileAccess::kSuccessfulLookup, path);
+    return errno == ENOENT ? LogAccess(FileAccess::kFailedLookup, path) : absl::OkStatus();
   }
 
   static absl::Status LogChange(const std::string& path) {

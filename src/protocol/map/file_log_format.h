@@ -2,12 +2,14 @@
 // fork point, or those of a task. It is a sequence of entries, each followed by its text.
 #pragma once
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdint>
 #include <cstring>
 #include <ctime>
+#include <filesystem>
 #include <optional>
 
 #include "base/text_file.h"
@@ -35,6 +37,10 @@ enum class FileAccess : uint32_t {
   kDetachment,      // The file is open for writing at the fork point, so tasks get copies.
   kDatabaseOpen,    // Only before the fork point: an open for writing with the flags of SQLite.
   kDatabaseWrite,   // The process writes to such a file.
+  // Only in a task, and without a version:
+  kSuccessfulLookup,
+  kFailedLookup,  // The path does not exist.
+  kListing,
 };
 
 struct FileLogEntry {
@@ -59,6 +65,20 @@ absl::Status ReadFileLog(int fd, Visitor visit) {
     visit(entry, log.substr(offset, entry.path_length));
   }
   return absl::OkStatus();
+}
+
+// Removes what a lookup ignores. A component ".." stays, since it can follow a symbolic link.
+inline std::string SimplifyPath(const std::filesystem::path& path) {
+  std::filesystem::path result;
+  for (const std::filesystem::path& name : path) {
+    if (!name.empty() && name != ".") result /= name;
+  }
+  return result;
+}
+
+// Ignores the case, as some file servers do.
+inline uint32_t HashFileName(absl::string_view name) {
+  return std::hash<std::string>()(absl::AsciiStrToLower(name));
 }
 
 inline int64_t ToNanoseconds(const auto& time) {

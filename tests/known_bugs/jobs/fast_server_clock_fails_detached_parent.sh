@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a shared file server's clock is 5 s ahead. A file is written, and a parent whose tasks open it is then
 #   detached, as in `makeblastdb && flockfork serve --detach`. Its jobs fail, although the file precedes the capture.
+#   Only the program's source names the file, so the capture does not record its version.
 # Expected: the job succeeds, as at 3e673cad.
 # CONTROL=1 gives the server the hosts' time.
 # shellcheck source=/dev/null disable=SC2154,SC2016
@@ -28,11 +29,14 @@ for host in host{0..2}; do
     "$host" "$mount_point" $((${CONTROL:-0} ? 0 : 5)) &>>"pool/$host/log" </dev/null
   until (($(grep -c ' is ready at ' "pool/$host/log") > 1)); do ((SECONDS < 120)) || exit 2; sleep 0.1; done
 done
+cat >program.py <<PYTHON
+import sys
+with open(sys.argv[1]) as reads:
+    print(open("$mount_point/label").read() * (sum(1 for _ in reads) // 4), end="")
+PYTHON
 echo label >export/label
 timeout 60 flockfork local exec host0 -- nsenter -t "$(<host0.pid)" -m env --chdir="$PWD" \
-  flockfork serve labels --detach -- /usr/bin/python3 -c 'import sys
-with open(sys.argv[1]) as reads:
-    print(open(sys.argv[2]).read() * (sum(1 for _ in reads) // 4), end="")' {} "$mount_point/label" || exit 2
+  flockfork serve labels --detach -- /usr/bin/python3 program.py {} || exit 2
 sleep 6
 timeout 60 flockfork map --parent labels --clones 1 --input - --output - <a_1.fq >labels.txt
 check_equal "status of the job" 0 $?

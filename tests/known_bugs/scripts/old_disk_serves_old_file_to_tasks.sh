@@ -1,6 +1,6 @@
 #!/bin/bash
 # Defect: the first host of a detached parent returns with an old copy of a local disk. A task reads a version of a
-#   file from before the capture, and the job succeeds.
+#   file from before the capture, which lies below neither an argument nor the working directory, and the job succeeds.
 # Expected: the task reads the file of the capture, or the job fails and names the path.
 [ -n "$IS_IN_MOUNT_NAMESPACE" ] || IS_IN_MOUNT_NAMESPACE=1 exec unshare --mount "$0" "$@"
 mount --make-rshared / || exit 2
@@ -24,8 +24,9 @@ mkdir "$disk_path/tables" || exit 2
 write_and_copy GRCh37 old.img
 write_and_copy GRCh38 current.img
 sleep 2  # This disk's timestamps can have whole seconds.
-program="import sys; open(sys.argv[1]).read(); print(open('local/tables/build').read(), end='')"
-timeout 240 flockfork local exec host0 -- flockfork serve files --detach -- /usr/bin/python3 -c "$program" {} >/dev/null || exit 2
+program="import sys; open(sys.argv[1]).read(); print(open('$PWD' + '/local/tables/build').read(), end='')"
+mkdir job && echo "$program" >job/program.py || exit 2
+timeout 240 flockfork local exec host0 -- env --chdir=job flockfork serve files --detach -- /usr/bin/python3 program.py {} >/dev/null || exit 2
 boot_with_disk "$([ "${CONTROL:-0}" = 1 ] && echo current || echo old).img"
 
 printf '>read\nA\n' >reads.fa

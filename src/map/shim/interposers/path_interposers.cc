@@ -1,4 +1,5 @@
 // The libc functions that inspect a path, which can be the substitute of an input.
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -6,6 +7,7 @@
 
 #include "base/next_definition.h"
 #include "map/shim/interposers/substitute_lookup.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
 
@@ -23,6 +25,7 @@ int InterposeStatAt64(int directory_fd, const char* path, void* status, int flag
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) FF_EXPORT_AS("statx");
 int InterposeChangeDirectory(const char* path) FF_EXPORT_AS("chdir");
+DIR* InterposeOpenDirectory(const char* path) FF_EXPORT_AS("opendir");
 int InterposeAccess(const char* path, int mode) FF_EXPORT_AS("access");
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags)
     FF_EXPORT_AS("faccessat");
@@ -41,24 +44,44 @@ int InterposeOldStatAt(int version, int directory_fd, const char* path, void* st
 int InterposeOldStatAt64(int version, int directory_fd, const char* path, void* status, int flags)
     FF_EXPORT_AS("__fxstatat64") FF_ALIAS_OF("__fxstatat");
 
+namespace {
+
+// Logs whether `path` exists, by the `result` and errno of a call.
+void RecordLookup(int64_t result, int directory_fd, const char* path) {
+  if (HasTaskLog() && (result == 0 || errno == ENOENT)) {
+    const int saved_errno = errno;
+    InterceptFileAccess(result == 0 ? FileAccess::kSuccessfulLookup : FileAccess::kFailedLookup,
+                        directory_fd, path);
+    errno = saved_errno;
+  }
+}
+
+}  // namespace
+
 int InterposeStatAt(int directory_fd, const char* path, void* status, int flags) {
   const auto result = static_cast<int>(syscall(SYS_newfstatat, directory_fd, path, status, flags));
+  RecordLookup(result, directory_fd, path);
   return CompleteStat(result, directory_fd, path, static_cast<struct stat*>(status));
 }
 
 int InterposeExtendedStat(int directory_fd, const char* path, int flags, unsigned mask,
                           void* status) {
   const auto result = static_cast<int>(syscall(SYS_statx, directory_fd, path, flags, mask, status));
+  RecordLookup(result, directory_fd, path);
   return CompleteStat(result, directory_fd, path, static_cast<struct statx*>(status));
 }
 
 int InterposeAccess(const char* path, int mode) {
-  return CompleteAccess(syscall(SYS_access, path, mode), AT_FDCWD, path, mode);
+  const int64_t result = syscall(SYS_access, path, mode);
+  RecordLookup(result, AT_FDCWD, path);
+  return CompleteAccess(result, AT_FDCWD, path, mode);
 }
 
 int InterposeAccessAt(int directory_fd, const char* path, int mode, int flags) {
   const auto next_faccessat = GetNextDefinition<InterposeAccessAt>("faccessat");
-  return CompleteAccess(next_faccessat(directory_fd, path, mode, flags), directory_fd, path, mode);
+  const int result = next_faccessat(directory_fd, path, mode, flags);
+  RecordLookup(result, directory_fd, path);
+  return CompleteAccess(result, directory_fd, path, mode);
 }
 
 // glibc's own would call a stat that cannot be interposed.
@@ -86,6 +109,11 @@ int InterposeStat(const char* path, void* status) {
 
 int InterposeLinkStat(const char* path, void* status) {
   return InterposeStatAt(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+DIR* InterposeOpenDirectory(const char* path) {
+  if (HasTaskLog()) InterceptFileAccess(FileAccess::kListing, AT_FDCWD, path);
+  return GetNextDefinition<InterposeOpenDirectory>("opendir")(path);
 }
 
 int InterposeChangeDirectory(const char* path) {

@@ -1,0 +1,91 @@
+#include "map/resident/captured_files.h"
+
+#include <absl/strings/str_split.h>
+
+#include <deque>
+#include <set>
+
+#include "process/mounts.h"
+#include "protocol/map/file_log_format.h"
+
+namespace flockfork {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxEntryCount = 4096;  // Each costs a call to a file server.
+constexpr size_t kMaxSearchedNameCount = 1 << 16;
+
+std::vector<std::string> ListNames(const fs::path& path, size_t max_count) {
+  const UniqueFd directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return ListDirectory(directory.Get(), max_count).value_or(std::vector<std::string>());
+}
+
+// Either can lead to a file server that does not respond.
+bool IsLinkOrMount(const fs::path& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT,
+               STATX_TYPE, &status) != 0 ||
+         S_ISLNK(status.stx_mode) ||
+         (status.stx_attributes & (STATX_ATTR_MOUNT_ROOT | STATX_ATTR_AUTOMOUNT)) != 0;
+}
+
+}  // namespace
+
+std::vector<fs::path> ListDataPaths(const std::vector<std::string>& command,
+                                    const fs::path& working_directory) {
+  std::vector<fs::path> paths;
+  std::set<fs::path> directories;
+  for (const std::string& argument : command) {
+    std::set<std::string> words =
+        absl::StrSplit(argument, absl::ByAnyChar(",= \t\n;|&<>()'\""), absl::SkipEmpty());
+    words.insert(argument);
+    for (const std::string& word : words) {
+      const fs::path path = SimplifyPath(working_directory / word);
+      std::error_code error;
+      if (word.find_first_not_of("/.") == std::string::npos || IsSystemPath(path.native()) ||
+          path.native().starts_with("/usr/bin/") ||
+          (word.find('/') == std::string::npos && !exists(path, error))) {
+        continue;
+      }
+      const size_t earlier_count = paths.size();
+      if (exists(path, error)) paths.push_back(path);
+      const std::string prefix = path.filename().native() + ".";
+      for (const std::string& name : ListNames(path.parent_path(), kMaxSearchedNameCount)) {
+        if (name.starts_with(prefix)) paths.push_back(path.parent_path() / name);
+      }
+      if (paths.size() > earlier_count) directories.insert(path.parent_path());
+    }
+  }
+  paths.insert(paths.end(), directories.begin(), directories.end());
+  paths.push_back(working_directory);
+  return paths;
+}
+
+void AddCapturedFiles(const std::vector<fs::path>& paths, proto::ProgramDescription& program) {
+  std::set<fs::path> seen_paths(paths.begin(), paths.end());
+  // A large directory leaves room for the others.
+  const size_t max_name_count = kMaxEntryCount / 2;
+  for (std::deque<fs::path> queue(paths.begin(), paths.end()); !queue.empty(); queue.pop_front()) {
+    const fs::path& path = queue.front();
+    struct statx status {};
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0)
+      continue;
+    if (S_ISREG(status.stx_mode)) {
+      proto::ProgramDescription::CapturedFile& file = *program.add_captured_files();
+      file.set_path(path);
+      file.set_size_bytes(status.stx_size);
+      file.set_modification_time_ns(ToNanoseconds(status.stx_mtime));
+      file.set_change_time_ns(ToNanoseconds(status.stx_ctime));
+    }
+    if (!S_ISDIR(status.stx_mode) || seen_paths.size() >= kMaxEntryCount) continue;
+    for (const std::string& name : ListNames(path, max_name_count)) {
+      if (seen_paths.size() < kMaxEntryCount && seen_paths.insert(path / name).second &&
+          !IsLinkOrMount(path / name)) {
+        queue.push_back(path / name);
+      }
+    }
+  }
+}
+
+}  // namespace flockfork

@@ -1,0 +1,23 @@
+// The capture of a stored image records the versions of the files that its tasks are likely to
+// open. Unlike a comparison of times, that shows deletions and older replacements,
+// and does not depend on a file server's clock.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "proto/map.pb.h"
+
+namespace flockfork {
+
+// Returns the existing paths that the words of `command` name or are a prefix of, then their
+// directories, and last `working_directory`.
+std::vector<std::filesystem::path> ListDataPaths(const std::vector<std::string>& command,
+                                                 const std::filesystem::path& working_directory);
+
+// Adds the files at `paths` and below them, breadth first and up to a limit. Enters no other mount.
+void AddCapturedFiles(const std::vector<std::filesystem::path>& paths,
+                      proto::ProgramDescription& program);
+
+}  // namespace flockfork
