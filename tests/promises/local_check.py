@@ -176,7 +176,7 @@ class LocalCheck:
             return False
 
     def _audit_pool(self, client: Client) -> None:
-        audit_detached_parents(client, self._get_data_directories().values())
+        audit_detached_parents(client, self._pool, self._get_data_directories().values())
         fork_ids = client.audit_forks()
         client.record_paging_counters(self._hosts)
         self._record_leaks(client)

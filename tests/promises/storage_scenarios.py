@@ -20,8 +20,12 @@ TEMPORARY_FAULTS: dict[str, Callable[[StorageJob, str], threading.Event]] = {
     "truncated-reply": storage_faults.inject_truncated_reply,
     "stall": storage_faults.inject_stall,
 }
+ERROR_CODE = "QuotaExceeded"
 # The text by which a job must name each fault that may fail it.
-FAILURE_CAUSES = {"error": "QuotaExceeded", "replaced-input": "replaced"}
+FAILURE_CAUSES = {
+    "error": f"status 400, {ERROR_CODE}: Injected",
+    "replaced-input": "has changed or been replaced during the job",
+}
 FAULT_KINDS = (*TEMPORARY_FAULTS, *FAILURE_CAUSES, "paused-writer")
 STORAGE_PAIRS = (("s3", "s3"), ("s3", "file"), ("http", "s3"), ("http", "file"), ("file", "s3"))
 
@@ -57,6 +61,7 @@ def run_storage_job(server: S3Server, client: Client, name: str, host: str | Non
             fault=kind if is_injected.is_set() else "none",
             settings=[*storages, data_path, phase],
             failure_cause=failure_cause if is_injected.is_set() else None,
+            output_storage=output_storage,
             partial_output_count=job.count_partial_outputs(),
             secrets=SECRETS,
         )
@@ -68,7 +73,7 @@ def _inject_fault(
     if kind in TEMPORARY_FAULTS:
         return TEMPORARY_FAULTS[kind](job, phase)
     if kind == "error":
-        return storage_faults.inject_error(job, phase, 400, FAILURE_CAUSES[kind])
+        return storage_faults.inject_error(job, phase, 400, ERROR_CODE)
     if kind == "replaced-input":
         # Both phases follow the moment at which the job fixes the input's version.
         has_file_input = job.input_names[0].startswith("/")

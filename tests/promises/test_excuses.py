@@ -185,11 +185,27 @@ def test_fork_is_unknown_only_if_its_tasks_can_decide_its_state(call):
 
 @pytest.mark.parametrize(
     "unexcused",
-    [[], [describe_fault("b")], [describe_fault("parent", times=(1, 2))]],
-    ids=["no fault", "unrelated host", "fault before the fork"],
+    [
+        [],
+        [describe_fault("b")],
+        [describe_fault("parent", times=(1, 2))],
+        [describe_fault("a", "pause", (31, 32))],
+        [describe_fault("store0", times=(31, 32))],
+        [describe_fault("parent", "light-loss", (31, 32))],
+        [describe_fault("parent", times=(70, 71))],
+    ],
+    ids=[
+        "no fault",
+        "unrelated host",
+        "fault before the fork",
+        "early pause",
+        "early election",
+        "early packet loss",
+        "fault after the fork",
+    ],
 )
 def test_incomplete_queue_is_unknown_only_by_a_fault_that_concerns_it(unexcused):
-    partition = describe_fault("a", "partition", peer="parent")
+    partition = describe_fault("a", "partition", (47, 48), peer="parent")
     assert_boundary("check_commands", describe_unknown_fork(), [partition], unexcused)
 
 

@@ -10,7 +10,7 @@ from promises.rules.capacity import may_lack_hosts
 from promises.rules.excuses import (
     get_attempt_limit,
     has_external_cause,
-    list_parent_faults,
+    list_parent_hosts,
     may_be_killed,
     may_lack_pages_for_restart,
     may_lose_outcome,
@@ -161,16 +161,25 @@ def _may_miss_last_task(fork: Fork, close: Event, end_time: float) -> bool:
 def _may_lack_confirmation(fork: Fork) -> bool:
     """Whether a fault can have kept the queue's daemon from confirming the outcome of its tasks."""
     faults = fork.history.faults
-    completion = fork.find_event("task_output", result=0)
-    completion_time = completion["time"] if completion else math.inf
-    end_time = max([completion_time, *(attempt.end_time for attempt in fork.attempts)])
-    end_time += fork.history.slack_seconds + CONFIRMATION_TIMEOUT_SECONDS
-    clone_hosts = [attempt.host for attempt in fork.attempts]
-    return (
-        bool(list_parent_faults(fork, end_time, clone_hosts))
-        or faults.is_store_delayed(fork.start_time, end_time)
-        or faults.is_link_delayed(fork.start_time, end_time, [fork.parent_host, *clone_hosts])
-    )
+    margin_seconds = fork.history.slack_seconds + CONFIRMATION_TIMEOUT_SECONDS
+    # The daemon is asked when an attempt ends. Finished tasks then wait for the last receipt.
+    intervals = [(attempt.end_time, attempt.end_time) for attempt in fork.attempts]
+    if close := fork.find_event("task_close_call"):
+        completion = fork.find_event("task_output", result=0)
+        last_time = max([close["time"], *(attempt.end_time for attempt in fork.attempts)])
+        completion_time = completion["time"] if completion else math.inf
+        intervals.append((min(last_time, completion_time), completion_time))
+    hosts = [*list_parent_hosts(fork), *(attempt.host for attempt in fork.attempts)]
+    for first_time, last_time in intervals:
+        times = (first_time - margin_seconds, last_time + margin_seconds)
+        if (
+            may_lose_parent(fork, times[1])
+            or faults.list_faults(*times, hosts)
+            or faults.is_store_delayed(*times)
+            or faults.is_link_delayed(*times, hosts)
+        ):
+            return True
+    return False
 
 
 def _list_allowed_states(fork: Fork) -> set[str]:

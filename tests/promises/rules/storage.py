@@ -13,11 +13,15 @@ def has_storage_excuse(history: History, job: str, error: str) -> bool:
 
 
 def check_no_partial_output(history: History) -> Iterator[object]:
-    """No staging file or upload remains after a job, unless its submitting host was killed."""
+    """No staging file or upload remains after a job, unless a kill of its host prevented that."""
     for job in history.find_events("storage_job"):
         interval = (job["call_time"], job["time"])
         is_killed = history.faults.has_fault_of_kind(*interval, job["host"], HOST_KILL_KINDS)
-        if job["partial_output_count"] > 0 and not is_killed:
+        # A command that still exits has deleted its files, but can have lost the network.
+        is_interrupted = job["status"] not in (0, 1) or (
+            job["status"] == 1 and job["output_storage"] == "s3"
+        )
+        if job["partial_output_count"] > int(is_killed and is_interrupted):
             yield job
 
 
