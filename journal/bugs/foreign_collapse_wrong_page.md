@@ -17,7 +17,7 @@ be made to refuse.
 
 **Test.** `tests/state/memory/foreign_collapse.c`. It failed on the old code.
 
-The remainder, a later write to the block, is a stated limit. The write removes the huge page's entry without an
+The remainder, a later write to the block, is a known issue, `foreign_collapse_is_missed_after_write`. The write removes the huge page's entry without an
 event, and `thp_file_mapped` does not say which process has mapped one, so no later search can find a trace.
 
 **Attempt at prevention.** The kernel does not collapse a block that maps another page, so a build put a zero page into

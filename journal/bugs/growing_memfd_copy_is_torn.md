@@ -9,8 +9,8 @@ Found by a model that read the code.
 **Fix.** Memory objects now use the growing copy of volatile files. Refusing a new size would refuse a parent whose
 child appends to a temporary file.
 
-A stated limit: bytes that another process changes and changes back can pass for stable
-(see `docs/guarantees.md`). More passes would lower the probability, and refuse parents with a
+A known issue: bytes that another process changes and changes back can pass for stable
+(`shared_memory_that_changes_back_is_torn`). More passes would lower the probability, and refuse parents with a
 progress counter. Stopping the writers is impossible in general, and no kernel interface write-protects a file for all
 its mappings.
 
