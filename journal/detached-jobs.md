@@ -45,3 +45,4 @@ took 0.05 s. An attached job waits 4.7 to 6.6 ms for its last update.
 - Recording a staging directory after its creation leaks it if the host dies in between. Temporary names now have the job's ID and epoch, and a
   successor deletes those of earlier epochs. An S3 upload still has that window.
 - The scheduler first marked a lost submitter's fork as abandoned, which lists it as `unknown`. If the daemon is known to be gone, it must be `failed`.
+  That now holds for the job, and [no longer for its fork](restored-tests.md#restored-or-replaced).

@@ -623,6 +623,8 @@ def test_loss_of_submitting_host_fails_job(create_pool, tmp_path, action):
     job.assert_no_output_remains()
     # The pool frees the hosts before the command gives up, and cannot know its outcome.
     wait_until(lambda: pool.read_json("forks")[0]["state"] == "unknown")
+    # Unlike its fork, the job has an outcome: the pool finds that the output was not published.
+    wait_until(lambda: pool.read_json("jobs")[0]["state"] == "failed")
 
 
 def test_terminal_shows_progress_bar(shared_pool, tmp_path):

@@ -40,6 +40,23 @@ def test_dependence_beyond_the_sample_is_refused(shared_pool, tmp_path, variable
 
 
 @pytest.mark.parametrize(
+    "command, record_count",
+    [
+        ("head -n20000", 15_000),
+        ("tail -20000", 15_000),
+        ("awk NR<=20000", 15_000),
+        ("awk -f limit.awk", 100_000),
+    ],
+)
+def test_read_limit_beyond_the_sample_is_refused(shared_pool, tmp_path, command, record_count):
+    (tmp_path / "limit.awk").write_text("NR <= 20000")
+    records = [f">read{index}\nACGT\n" for index in range(record_count)]
+    job = MapJob(tmp_path, [*command.split(), "{}"], (records,))
+    expected_text = "limits the number of reads" if "head" in command else "no profile vouches"
+    assert_refusal(run_map(shared_pool, job), job, expected_text)
+
+
+@pytest.mark.parametrize(
     "options, variables, expects_check",
     [
         (["--assume-independent"], {}, True),

@@ -101,6 +101,28 @@ def test_lost_outputs_are_computed_again(create_pool, tmp_path, output, fault, i
         wait_until(lambda: not list_job_files(pool), timeout_seconds=180)
 
 
+def test_sort_leaves_min_free_disk_mib_free(create_pool, tmp_path):
+    """Each disk has room for the job's files, but only 16 MiB above the limit."""
+    pool = create_pool(2, disk_mib=256, settings={"min_free_disk_mib": 240})
+    job = create_job(tmp_path)
+    job.clone_count = 1
+
+    def assert_refusal(expected_text, input_text=""):
+        process = start_job(pool, job, "out.bam", "--sort")
+        error = process.communicate(input_text, timeout=180)[1]
+        assert process.returncode == 1 and expected_text in error, error
+        assert "min_free_disk_mib is 240" in error
+        assert not list(tmp_path.glob("out.bam*")) and not list(tmp_path.glob(".flockfork-*"))
+
+    assert_refusal("data_directory of a clone's host: no space")
+    # The submitting host keeps a copy of a stream.
+    job.input_names = ["-"]
+    job.command[2] = job.command[2].replace("30_000", "1").replace("[1:-1]", "[1:].split()[0]")
+    comments = (base64.b64encode(os.urandom(750)).decode() for _ in range(40_000))
+    reads = "".join(f">read{index} {comment}\nA\n" for index, comment in enumerate(comments))
+    assert_refusal("cannot keep the input in data_directory: no space", reads)
+
+
 @pytest.mark.parametrize("clone_count", [1, 2])
 def test_full_disk_fails_only_a_sort_without_another_host(create_pool, tmp_path, clone_count):
     pool = create_pool(clone_count + 1, disk_mib=256, settings={"min_free_disk_mib": 16})

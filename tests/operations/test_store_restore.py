@@ -369,13 +369,17 @@ def start_logged_command(pool, host, command):
         pool.start_command("local", "exec", host, "--", *command, **options)
 
 
-def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
-    """Runs `store run` on `starting_hosts`, with `member_hosts` as etcd_endpoints."""
+def configure_members(pool, member_hosts, starting_hosts):
     addresses = {row["host"]: row["address"] for row in pool.read_json("local", "status")}
     arguments = ["--store", ",".join(map(addresses.get, member_hosts))]
     arguments += ["--set=data_directory=data", "--set=runtime_directory=."]
     arguments += [f"{host}={addresses[host]}" for host in starting_hosts]
     pool.run_command("certificates", "--output-directory", pool.directory, *arguments)
+
+
+def start_members(pool, member_hosts, starting_hosts, is_new_cluster=False):
+    """Runs `store run` on `starting_hosts`, with `member_hosts` as etcd_endpoints."""
+    configure_members(pool, member_hosts, starting_hosts)
     if is_new_cluster:
         run_store_command(pool, "init", starting_hosts)
     command = [pool.flockfork_path, "store", "run", "--config", "flockforkd.toml"]
@@ -395,6 +399,31 @@ def test_wiped_member_of_five_rejoins_while_another_is_down(create_pool):
     shutil.rmtree(pool.get_data_directory("host3") / "etcd")
     start_members(pool, hosts, ["host3"])
     assert read_key(pool, "host3") == "confirmed"
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("failing_host", ["host0", "host2"], ids=["joined", "late"])
+def test_cluster_survives_a_fault_before_its_last_member_has_joined(
+    create_pool, failing_host, is_wiped
+):
+    pool = create_pool(3, network_only=True)
+    hosts = ["host0", "host1", "host2"]
+    configure_members(pool, hosts, hosts)
+    run_store_command(pool, "init", hosts)
+    pool.add_input_rules("host2", "tcp sport 2381 drop")  # It sends its report, but gets none.
+    start_members(pool, hosts, hosts)
+    wait_until(lambda: pool.run_etcdctl("host0", "put", "key", "confirmed", check=False))
+    assert not (pool.get_data_directory("host2") / "etcd/member/wal").exists()
+    power_off(pool, [failing_host])
+    if is_wiped:
+        shutil.rmtree(pool.get_data_directory(failing_host) / "etcd")
+    pool.delete_input_rules("host2")
+    start_members(pool, hosts, [failing_host])
+    if is_wiped and failing_host == "host0":  # Only one member has data, which is no majority.
+        wait_until(lambda: "run `flockfork store init` on each" in pool.read_daemon_log("host0"))
+        power_off(pool, hosts)
+        start_members(pool, hosts, hosts, is_new_cluster=True)
+    assert [read_key(pool, host) for host in hosts] == ["confirmed"] * 3
 
 
 def test_member_with_a_new_address_replaces_its_former_entry(create_pool):

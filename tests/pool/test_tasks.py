@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from local_pool import wait_until
 from scripted_fork import LONG_TIMEOUT_MS, RUNNING, ScriptedFork
+from test_task_processes import list_children
 
 CLAIM = f"claim {LONG_TIMEOUT_MS}"
 OUTPUT = f"output {LONG_TIMEOUT_MS}"
@@ -249,6 +250,28 @@ def test_job_survives_a_partition_of_the_submitting_host(create_pool):
     wait_until(lambda: pool.read_daemon_log("host0").count("left its task queue") == 2)
     pool.inject_fault("host0", "heal")
     finish_job(job)
+
+
+def test_clone_whose_first_claim_meets_a_partition_joins_the_queue_afterwards(create_pool):
+    pool = create_pool(3, settings={"log_level": "debug"})
+    fork = ScriptedFork(pool, 2)
+    submit_tasks(fork, "first", "second")
+    assert fork.call_clone(1, CLAIM) == (1, "0 first")
+    late_host = fork.get_member(2)["host"]
+    assert fork.call_clone(2, "attempt") == (1, "")  # It waits for its next command.
+    init_pids = list_children(pool.get_daemon_pid(late_host))
+    (late_pid,) = (pid for init_pid in init_pids for pid in list_children(init_pid))
+    kill(late_pid, signal.SIGSTOP)
+    fork.post_command(2, CLAIM)
+    pool.inject_fault("host0", "isolate")
+    kill(late_pid, signal.SIGCONT)
+    wait_until(lambda: "clone_id=1 left its task queue" in pool.read_daemon_log("host0"))
+    pool.inject_fault("host0", "heal")
+    # Either task can be the next, since the first has lost its clone.
+    result, text = fork.receive_answer()
+    assert result == 1 and text in ("0 first", "1 second")
+    assert fork.call_clone(2, f"complete {text[0]} late") == (0, "")
+    assert fork.call_parent(OUTPUT) == (1, f"{text[0]} late")
 
 
 @pytest.mark.parametrize("window_bytes", [0, 1])

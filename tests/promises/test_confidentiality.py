@@ -1,5 +1,6 @@
 """Pages travel encrypted, and only to the hosts of their fork."""
 
+import re
 import socket
 import sys
 
@@ -22,14 +23,15 @@ with open(sys.argv[1], "wb") as file:
 """
 
 
+@pytest.mark.parametrize("clone_hosts", ["", "host1,host2"], ids=["any_host", "clone_hosts"])
 @pytest.mark.parametrize("transport", ["multicast", "relay"])
 def test_pages_are_encrypted_and_reach_no_other_host(
-    create_pool, create_client, tmp_path, transport
+    create_pool, create_client, tmp_path, transport, clone_hosts
 ):
-    pool = create_pool(4, transport=transport, settings={"transport.compression": "off"})
-    hosts = ["host1", "host2", "host3"]
-    # Otherwise host3 can become the spare for a slow host, and get pages without being a member.
-    pool.environment["FLOCKFORK_CLONE_HOSTS"] = "host1,host2"
+    pool = create_pool(6, transport=transport, settings={"transport.compression": "off"})
+    hosts = [f"host{index}" for index in range(1, 6)]
+    if clone_hosts:
+        pool.environment["FLOCKFORK_CLONE_HOSTS"] = clone_hosts
     command = [sys.executable, "-c", CAPTURE_PROGRAM]
     captures = [
         pool.start_command("local", "exec", host, "--", *command, tmp_path / host) for host in hosts
@@ -44,10 +46,14 @@ def test_pages_are_encrypted_and_reach_no_other_host(
     (fork,) = pool.read_json("forks")
     assert fork["state"] == "succeeded"
     members = pool.read_json("inspect", fork["fork_id"])["members"]
+    receiving_bystanders = []
     for host in hosts:
         packets = (tmp_path / host).read_bytes()
         assert packets.count(PLAINTEXT) == 0, host
         if host in [member["host"] for member in members]:
             assert len(packets) > IMAGE_BYTES / 2, host
-        else:
-            assert len(packets) < IMAGE_BYTES / 16, host
+        elif len(packets) >= IMAGE_BYTES / 16:
+            receiving_bystanders.append(host)
+    # The spare for a slow host restores the clone too, and only one of the two becomes a member.
+    slow_counts = re.findall(r"spares for slow_host_count=(\d+)", pool.read_daemon_log("host0"))
+    assert len(receiving_bystanders) <= (0 if clone_hosts else sum(map(int, slow_counts)))
