@@ -1,11 +1,17 @@
-# Timerfd expiring in pause is lost
+# A timerfd that expired as it was captured never fired
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** A one-shot timerfd expires just as the capture reads it. The clone gets a disarmed timer with a count of 0, so a read blocks forever. The many timers only make that instant likely.
+**Symptom.** With 900 one-shot timers, a clone's read blocked within 15 forks.
 
-**Cause.** By reading, in `checkpoint/files/file_capture.cc`.
+**Cause.** From the expiration until the interrupt, the kernel reports no remaining time and no tick, as for a disarmed timer. The capture also read
+those two values at different instants, so by reading a timer could fire twice, and a periodic one could stop.
 
-**Open.** No fix has been attempted.
+**Fix.** Both come from one read of `fdinfo`. A timer that was armed when the descriptors were listed, and now looks disarmed, gets 1 ns. One
+that looked disarmed then is read again 2 ms after the listing.
 
-**Test.** `tests/known_bugs/processes/timerfd_expiring_in_pause_is_lost.sh`, an expected failure.
+**Limit.** No interface distinguishes the two states. So a timer is still lost if it expires just before the listing, and its interrupt is over 2 ms late.
+
+**Cost.** A disarmed timerfd prolongs the pause by up to 2 ms.
+
+**Test.** `src/checkpoint/files/timer_capture_test.cc`, on the kernel's texts for each order of events.

@@ -207,7 +207,7 @@ absl::Status ImageCapture::DescribeLayout(const std::shared_ptr<SnapshotProcess>
   RemoveUnwritableFutexPages(mappings, descriptor_);
   MoveThreadsToPortableInstructions(descriptor_);
   FF_RETURN_IF_ERROR(MoveSignalFramesToPortableInstructions(mappings, descriptor_, *snapshot));
-  RemoveUnusableVdsoDescription(snapshot->GetPid(), descriptor_);
+  FF_RETURN_IF_ERROR(AddTimeNamespaceData(*snapshot, request_.deadline, descriptor_));
   DescribeLoadedLibraries(mappings, *snapshot, request_.inherited_libraries, descriptor_);
   DescribeSharedMappings(mappings, descriptor_);
 

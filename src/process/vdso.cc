@@ -106,6 +106,16 @@ std::vector<uint64_t> ListInterruptedVdsoOffsets(const proto::Descriptor& descri
   return offsets;
 }
 
+bool HasTimeNamespaceData(const proto::Vdso& vdso) {
+  // The sequence count 1 and VDSO_CLOCKMODE_TIMENS.
+  constexpr std::string_view kCountAndMode("\x01\0\0\0\xff\xff\xff\x7f", 8);
+  for (const std::string_view page : vdso.data_pages()) {
+    const size_t offset = page.find_first_not_of('\0');
+    if (offset != std::string_view::npos) return page.substr(offset).starts_with(kCountAndMode);
+  }
+  return false;
+}
+
 std::string RemoveVdsoCode(std::string_view image) {
   std::string bytes(image);
   bool has_build_id = false;

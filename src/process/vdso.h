@@ -28,6 +28,9 @@ uint64_t FindVdsoAddress(const proto::Descriptor& descriptor);
 // Returns the offsets in Descriptor.vdso at which threads and signal frames will resume.
 std::vector<uint64_t> ListInterruptedVdsoOffsets(const proto::Descriptor& descriptor);
 
+// Whether the data pages of `vdso` start with the clock offsets of a time namespace.
+bool HasTimeNamespaceData(const proto::Vdso& vdso);
+
 // Returns the bytes that identify the build of `image` on every CPU model: all but the code, for
 // which the build ID stands. Without a build ID, returns all of `image`.
 std::string RemoveVdsoCode(std::string_view image);

@@ -91,14 +91,17 @@ uint64_t ReplaceKernelMappings(uint64_t address, proto::Descriptor& descriptor) 
 absl::StatusOr<ForeignVdso> ForeignVdso::AdaptDescriptor(proto::Descriptor& descriptor) {
   const uint64_t parent_address = FindVdsoAddress(descriptor);
   const bool is_same_build = descriptor.platform().vdso_digest() == DetectPlatform().vdso_digest();
-  if (parent_address == 0 || (is_same_build && !HasUnsequencedRead(descriptor))) {
+  // A call in progress would add the clone's clock offsets to a time of the parent's host.
+  const bool needs_parent_data =
+      HasTimeNamespaceData(descriptor.vdso()) || HasUnsequencedRead(descriptor);
+  if (parent_address == 0 || (is_same_build && !needs_parent_data)) {
     return ForeignVdso();
   }
   const proto::Vdso& vdso = descriptor.vdso();
   if (vdso.data_pages().empty()) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "the image needs its parent's kernel build (%s), because the parent was inside the vDSO in "
-        "a time namespace, or that vDSO's data has an unknown layout; boot that build",
+        "the image needs its parent's kernel build (%s), because the data of that vDSO has an "
+        "unknown layout; boot that build",
         descriptor.platform().kernel_release()));
   }
   std::string bytes;

@@ -56,6 +56,8 @@ enum class Opcode : uint64_t {
   // each of its up to kMaxHeldBlockCount 2 MiB blocks. No answer.
   kHoldPages = 11,
   kHoldBlocks = 12,
+  // Carries the write end of a pipe, to which it writes the range. Answer: the result of write(2).
+  kWriteRange = 13,
 };
 
 inline constexpr uint64_t kMaxHeldBlockCount = 8;

@@ -90,8 +90,16 @@ void HoldPages(const Command& command, int pipe_fd) {
   InvokeSyscall(SYS_close, pipe_fd);
 }
 
-int64_t ExecuteSnapshotCommand(const Command& command) {
+int64_t WriteRange(const Command& command, int pipe_fd) {
+  const int64_t result = InvokeSyscall(SYS_write, pipe_fd, command.argument, command.size_bytes);
+  InvokeSyscall(SYS_close, pipe_fd);
+  return result;
+}
+
+int64_t ExecuteSnapshotCommand(const Command& command, int pipe_fd) {
   switch (command.opcode) {
+    case Opcode::kWriteRange:
+      return WriteRange(command, pipe_fd);
     case Opcode::kPopulate:
       return PopulateRange(command.argument, command.size_bytes);
     case Opcode::kExcludeFromProbe:
@@ -116,8 +124,8 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
   Command command;
   int64_t probe_pid = 0;
   while (true) {
-    if (const int pipe_fd = ReceiveSnapshotCommand(command);
-        command.opcode == Opcode::kHoldPages || command.opcode == Opcode::kHoldBlocks) {
+    const int pipe_fd = ReceiveSnapshotCommand(command);
+    if (command.opcode == Opcode::kHoldPages || command.opcode == Opcode::kHoldBlocks) {
       HoldPages(command, pipe_fd);
       continue;
     }
@@ -125,7 +133,7 @@ int64_t ExecuteSnapshotCommand(const Command& command) {
       InvokeSyscall(SYS_munmap, command.argument, command.size_bytes);
       continue;
     }
-    const int64_t answer = ExecuteSnapshotCommand(command);
+    const int64_t answer = ExecuteSnapshotCommand(command, pipe_fd);
     InvokeSyscall(SYS_sendto, 0, &answer, sizeof answer, MSG_NOSIGNAL);
     if (probe_pid > 0) {
       InvokeSyscall(SYS_kill, probe_pid, SIGKILL);

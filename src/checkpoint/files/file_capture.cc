@@ -7,13 +7,13 @@
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/timerfd.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 
 #include "checkpoint/files/checked_source.h"
 #include "checkpoint/files/directory_stream.h"
+#include "checkpoint/files/timer_capture.h"
 #include "checkpoint/refusal.h"
 #include "process/kernel_time.h"
 
@@ -96,20 +96,6 @@ OpenFile::EventCounter DescribeEventCounter(const GuestFile& file) {
   return counter;
 }
 
-absl::Status DescribeTimer(const GuestFile& file, OpenFile::Timer& timer) {
-  itimerspec setting{};
-  if (timerfd_gettime(file.fd.Get(), &setting) != 0) {
-    return MakeErrnoError("timerfd_gettime of %s failed", file.GetName());
-  }
-  *timer.mutable_setting() = DescribeTimerSetting(setting);
-  timer.set_clock_id(ParseNumber(FindField(file.info, "clockid")));
-  // The call above counts expirations that the earlier listing did not show.
-  FF_ASSIGN_OR_RETURN(const std::string info,
-                      ReadProcFile(getpid(), absl::StrCat("fdinfo/", file.fd.Get())));
-  timer.set_expiration_count(ParseNumber(FindField(info, "ticks")));
-  return absl::OkStatus();
-}
-
 // The kernel does not record from which number a descriptor was duplicated.
 absl::Status CheckDuplicatesAreUnambiguous(const GuestFile& file) {
   const uint32_t last_fd = file.numbers.back().fd();
@@ -185,6 +171,7 @@ bool FileCapture::IsStandardOutput(const GuestFile& file) const {
 
 absl::Status FileCapture::ListFiles() {
   FF_ASSIGN_OR_RETURN(files_, ListGuestFiles(guest_.pid));
+  listing_time_ = Clock::now();
   if (initial_parent_offsets_.has_value()) current_parent_offsets_ = ReadFileOffsets(parent_pid_);
   for (const GuestFile& file : files_) {
     if (!HasContents(file) || IsStandardOutput(file)) continue;
@@ -283,7 +270,12 @@ absl::Status FileCapture::DescribeEpollSet(const GuestFile& file, OpenFile::Epol
 
 absl::Status FileCapture::DescribeKind(const GuestFile& file, OpenFile& description) {
   if (source_files_.contains(&file)) return DescribeRegularFile(file, description);
-  if (file.path == "anon_inode:[timerfd]") return DescribeTimer(file, *description.mutable_timer());
+  if (file.path == "anon_inode:[timerfd]") {
+    FF_ASSIGN_OR_RETURN(
+        *description.mutable_timer(),
+        DescribeTimer(file.info, listing_time_, [&file] { return ReadTimerInfo(file.fd.Get()); }));
+    return absl::OkStatus();
+  }
   if (detaches_shared_state_ && file.path.starts_with("anon_inode:[event")) {  // eventfd and epoll.
     return DetachFile(file, description);
   }

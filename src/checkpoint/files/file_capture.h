@@ -64,6 +64,7 @@ class FileCapture {
   PauseCopier& copier_;
   FrozenImage& image_;
   std::vector<GuestFile> files_;
+  TimePoint listing_time_;
   std::map<const GuestFile*, std::shared_ptr<SourceFile>> source_files_;
   ChannelEnds channel_ends_;
   std::list<CopiedFile> copied_files_;

@@ -8,6 +8,7 @@
 #include "base/fd_wait.h"
 #include "base/file_io.h"
 #include "base/pidfd.h"
+#include "base/pipe.h"
 #include "checkpoint/agent/agent_client.h"
 #include "checkpoint/confinement/confinement.h"
 #include "system/procfs.h"
@@ -93,6 +94,18 @@ absl::StatusOr<UniqueFd> SnapshotProcess::OpenPath(const std::string& path, Time
   FF_RETURN_IF_ERROR(open_path("").status());
   if (HasExited()) return absl::AbortedError("the snapshot process has ended");
   return file;
+}
+
+absl::StatusOr<std::string> SnapshotProcess::ReadKernelPage(uint64_t address, TimePoint deadline) {
+  const absl::MutexLock lock(&call_mutex_);
+  FF_ASSIGN_OR_RETURN(const Pipe pipe, CreatePipe());
+  fcntl(pipe.read_end.Get(), F_SETFL, O_NONBLOCK);
+  const agent_protocol::Command command{Opcode::kWriteRange, address, kPageSize};
+  FF_RETURN_IF_ERROR(SendToProcess(socket_.Get(), &command, sizeof command, pipe.write_end.Get()));
+  FF_RETURN_IF_ERROR(ReceiveMessage<int64_t>(socket_.Get(), deadline).status());
+  std::string page(kPageSize, '\0');
+  page.resize(std::max<ssize_t>(0, read(pipe.read_end.Get(), page.data(), page.size())));
+  return page;
 }
 
 // Only smaps has the flags, and it inspects every resident page, which takes 40 ms per GiB. So they

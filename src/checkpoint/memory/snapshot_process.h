@@ -61,6 +61,10 @@ class SnapshotProcess : public ByteSource {
   // Returns an O_PATH descriptor that the process claims to have opened for `path`.
   absl::StatusOr<UniqueFd> OpenPath(const std::string& path, TimePoint deadline);
 
+  // Returns what the process claims to have in a page of the vDSO's data, which no other process
+  // can read. The result is empty if the kernel does not use that page.
+  absl::StatusOr<std::string> ReadKernelPage(uint64_t address, TimePoint deadline);
+
   absl::Status ReadBytes(uint64_t offset, std::span<std::byte> destination) override;
   // Waits for no page. Returns the number of bytes.
   size_t ReadResidentBytes(uint64_t address, std::span<std::byte> destination) const;

@@ -75,12 +75,32 @@ proto::Vdso DescribeVdso() {
   return vdso;
 }
 
-void RemoveUnusableVdsoDescription(pid_t snapshot_pid, proto::Descriptor& descriptor) {
-  if (ListInterruptedVdsoOffsets(descriptor).empty()) return;
-  const std::string path = absl::StrCat("/proc/", snapshot_pid, "/ns/time");
-  if (std::error_code error; !std::filesystem::equivalent("/proc/self/ns/time", path, error)) {
-    descriptor.clear_vdso();
+absl::Status AddTimeNamespaceData(SnapshotProcess& snapshot, TimePoint deadline,
+                                  proto::Descriptor& descriptor) {
+  const std::string path = absl::StrCat("/proc/", snapshot.GetPid(), "/ns/time");
+  if (std::error_code error; ListInterruptedVdsoOffsets(descriptor).empty() ||
+                             std::filesystem::equivalent("/proc/self/ns/time", path, error)) {
+    return absl::OkStatus();
   }
+  // In a time namespace, the offsets replace the clock page, which moves to an unused address.
+  auto& pages = *descriptor.mutable_vdso()->mutable_data_pages();
+  const uint64_t first_address = FindVdsoAddress(descriptor) - pages.size() * kPageSize;
+  std::string clock_page;
+  int moved_count = 0;
+  for (int index = 0; index < pages.size(); ++index) {
+    if (!clock_page.empty() && !pages[index].empty()) continue;
+    FF_ASSIGN_OR_RETURN(std::string page,
+                        snapshot.ReadKernelPage(first_address + index * kPageSize, deadline));
+    page.resize(page.find_last_not_of('\0') + 1);
+    if (!pages[index].empty()) {
+      clock_page = std::exchange(pages[index], page);
+    } else if (!page.empty()) {
+      pages[index] = clock_page;
+      ++moved_count;
+    }
+  }
+  if (moved_count != 1 || !HasTimeNamespaceData(descriptor.vdso())) descriptor.clear_vdso();
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork
