@@ -91,8 +91,8 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 /* The call uses the attribute is_cancelled. */
 #define FF_FORK_CANCELLABLE 32U
 /* Clones keep the process ID and run no pthread_atfork handler, as they always do if the parent has
- * other threads. So a parent's only thread remains the owner of its recursive and error-checking
- * mutexes and write locks. */
+ * other threads than the workers of OpenBLAS. With FF_FORK_CALLING_THREAD, the result is -EINVAL.
+ */
 #define FF_FORK_KEEP_PROCESS_ID 128U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */

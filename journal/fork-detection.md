@@ -13,6 +13,26 @@ expects: numexpr started a second pool beside the inherited one, and 8 of 18 clo
 | A new ID for `map` tasks with one thread | The program expects no fork, and can hold a recursive mutex |
 | Avoid glibc's table by calling `fork(3)` with its system call emulated | Not built. It would have to emulate every system call of the handlers. The table remains for clones with one thread |
 
+### Locks, OpenBLAS and generators in the two models
+
+The two models lost a single thread's locks, gave the clones of `import numpy` one ID, and left several generators unseeded.
+`tests/python/test_clone_model.py` now has the cases of every model in one parent.
+
+| For the locks of a thread with a new ID | Verdict |
+|---|---|
+| The leader thread again, for single threads only | Not built. It would bring back [its own bugs](bugs/leader_thread_changes_clone_behaviour.md), three of which had no fix |
+| Search the memory for locks with the old ID | Not built. It reads all of the parent at each fork. It is used for the dynamic linker's data |
+| Export the lock functions from libflockfork | Not built. It has no effect under `dlopen`, and slows programs that never fork |
+| **Redirect the imports, and update a lock at its next use** | Chosen. The parent redirects them, or each clone would fetch a page of every module |
+
+| For the workers of OpenBLAS | Verdict |
+|---|---|
+| End them in the parent | Not built. The parent would change, and pay for new threads at each fork |
+| Recognize them by their number | Not built. The packaged builds do not all export it |
+| **Recognize them by their start routine, and keep them beside a main thread with a new ID** | Chosen. If there are other fork handlers, the clone first runs OpenBLAS's, which ends the workers |
+
+The start routine is at an offset that glibc exports for debuggers. Without that symbol, the clones keep the ID.
+
 ## Problem
 
 `RAND_bytes` returned the same bytes in all clones, although it is safe after `fork(2)`. OpenSSL compares

@@ -27,8 +27,14 @@ Found by a tester (a model), area `limits`.
 
 **Symptom.** In a parent with a second thread, a generator that reseeds in a pthread_atfork child handler repeats.
 
-**Cause.** Not located.
+**Cause.** The change to two clone models had deleted the refusal and its tests.
 
-**Open.** No fix has been attempted.
+**Fix.** The search of the handler's machine code is back, now for every child handler, and so is the line in the clone's log. The refusal by a
+module's imports is not: with no handler running, it would refuse each library that imports `getrandom` and registers one.
 
-**Test.** `tests/known_bugs/processes/atfork_generator_repeats.sh`, an expected failure.
+**Cost.** A threaded parent with such a handler is refused until it has a clone hook.
+
+**Open.** A handler that only sets a flag [cannot be told from a thread pool's](fork_handler_does_not_reseed_from_process_id.md):
+`fork_handler_that_defers_its_seed_is_skipped.sh` is an expected failure again.
+
+**Test.** `tests/state/threads/seeding_handlers.c` and `test_fork_handlers_run_or_are_logged` replace the tests named above. Both failed on the old code.

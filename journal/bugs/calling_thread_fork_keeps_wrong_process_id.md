@@ -1,11 +1,11 @@
-# Calling thread fork keeps wrong process id
+# Two flags together gave all clones the ID of a temporary child
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** With FF_FORK_CALLING_THREAD | FF_FORK_KEEP_PROCESS_ID, all clones have the ID of the short-lived fork(2) child. They lose the lock owner, and they run no fork handler either.
+**Symptom.** With `FF_FORK_CALLING_THREAD | FF_FORK_KEEP_PROCESS_ID`, the clones had one ID that was not the parent's, lost their locks and ran no handler.
 
-**Cause.** By reading, in `guest/clone_model.cc`.
+**Cause.** They kept the ID of the captured `fork(2)` child.
 
-**Open.** No fix has been attempted.
+**Fix.** The call fails with `-EINVAL`. That child has already lost the ID and the locks, so no clone could have them.
 
-**Test.** `tests/known_bugs/processes/calling_thread_fork_keeps_wrong_process_id.sh`, an expected failure.
+**Test.** `tests/state/threads/owned_locks.c`. The old code accepted the flags, as the tester's script showed.

@@ -1,11 +1,12 @@
-# Fork beside dlopen ignores timeout
+# `ff_fork` waited for another thread's `dlopen`
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** While another thread runs a slow constructor in dlopen, ff_fork waits for the dynamic linker's lock before it starts its timeout. With timeout_ms=2000 it returns after 10 s.
+**Symptom.** Beside a slow constructor, a call with a timeout of 2 s returned after 10 s.
 
-**Cause.** By reading, in `guest/random_generators.cc`.
+**Cause.** The search for generators used `dlopen` and `dlsym`, which wait for the dynamic linker's lock.
 
-**Open.** No fix has been attempted.
+**Fix.** It reads the modules' symbol tables itself. The test then showed a second wait, which never ended: the huge page library looked up
+`mmap` at its first call, which the agent made while the loading thread was paused. That library now looks up all its functions when it is loaded.
 
-**Test.** `tests/known_bugs/processes/fork_beside_dlopen_ignores_timeout.sh`, an expected failure.
+**Test.** `tests/state/threads/fork_beside_constructor.c`, which hung on the old code.

@@ -1,11 +1,22 @@
-# Kept process id mixes scratch files
+# Clones shared the files that were named after the process ID
 
 Found by a tester (a model), area `clients`.
 
-**Symptom.** Importing NumPy starts OpenBLAS threads, so the clones of flockfork.fork keep the process ID. A scratch file that is named after it is shared, and clones commit each other's data.
+**Symptom.** After `import numpy`, the clones of `flockfork.fork` committed each other's `scratch.PID`.
 
-**Cause.** By reading, in `guest/clone_model.cc`.
+**Cause.** OpenBLAS starts its workers when it is loaded, and any other thread made the clones keep the parent's ID.
 
-**Open.** No fix has been attempted.
+**Fix.** If the start routine of every other thread is in OpenBLAS, the main thread gets a new ID and the workers keep theirs.
+`flockfork.fork` ends numexpr's workers, which `import pandas` starts, for the duration of the call. See [the design](../fork-detection.md).
 
-**Test.** `tests/known_bugs/processes/kept_process_id_mixes_scratch_files.sh`, an expected failure.
+**Cost.** With numexpr, the parent and each clone start its workers again. Daemons of earlier releases reject such a descriptor.
+
+**Test.** `tests/python/test_clone_model.py`, which failed on the old code.
+
+**Open: other threads** (`threaded_clones_mix_scratch_files.sh`, an expected failure). No option was right for all programs:
+
+| Option | Verdict |
+|---|---|
+| A new ID beside any thread | Release 0.5.0 did that, and numexpr [computed wrong values](thread_pool_computes_wrong_values_in_clones.md). Any pool can test the ID |
+| Give `os.getpid` an alias | Not built. `os.kill(os.getpid())`, `/proc/PID` and the assertions of `multiprocessing` would fail |
+| Fail the creation of a file whose name contains the ID | Not built. It fails `part7` in a container whose process is 7, and shared logs that are appended to |

@@ -1,11 +1,11 @@
-# Memory calls fail after main thread exits
+# Memory calls failed after a clone's main thread had exited
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** After a clone's main thread has called pthread_exit, /proc/self/maps is empty. libflockfork then no longer makes MADV_FREE, MADV_WIPEONFORK and mremap across an untouched GiB work on inherited memory.
+**Symptom.** `MADV_FREE`, `MADV_WIPEONFORK` and a sparse `mremap` failed on inherited memory.
 
-**Cause.** By reading, in `guest/own_mappings.cc`.
+**Cause.** The wrappers read `/proc/self/maps`, which is then empty.
 
-**Open.** No fix has been attempted.
+**Fix.** They read `/proc/thread-self/maps`.
 
-**Test.** `tests/known_bugs/processes/memory_calls_fail_after_main_thread_exits.sh`, an expected failure.
+**Test.** `tests/state/memory/advice_after_main_thread.c`, which failed on the old code.

@@ -1,11 +1,13 @@
-# Prepare only fork handler is skipped
+# A prepare handler without a child handler was skipped
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** A clone with a new process ID skips each pthread_atfork entry that has no child handler. A generator that reseeds after its prepare handler has run is safe after fork(2), but repeats in clones.
+**Symptom.** A generator that reseeds after its prepare handler repeated in clones with a new process ID.
 
-**Cause.** By reading, in `guest/fork_handlers.cc`.
+**Cause.** The search ignored registrations without a child handler.
 
-**Open.** No fix has been attempted.
+**Fix.** The clone runs them. Their parent handler follows, or a lock that such a pair guards would stay locked, which had worked. It does not
+if the module has registered a child handler separately. With `FF_FORK_CALLING_THREAD` they stay skipped: the real `fork(2)` has run them, and its
+child still holds their locks.
 
-**Test.** `tests/known_bugs/processes/prepare_only_fork_handler_is_skipped.sh`, an expected failure.
+**Test.** `tests/state/threads/fork_handlers.c`, which failed on the old code.

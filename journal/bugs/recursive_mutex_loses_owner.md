@@ -1,11 +1,18 @@
-# Recursive mutex loses owner
+# A clone with a new thread ID lost its locks
 
-Found by a tester (a model), area `clients`.
+Found by testers (models), areas `clients` and `memory`: `recursive_mutex_loses_owner`, `single_thread_clone_loses_priority_inheriting_mutex`
+and `clone_of_dlopen_constructor_hangs_at_exit`.
 
-**Symptom.** A parent with one thread holds a recursive mutex across ff_fork. In its clone, the unlock gives EPERM and the mutex stays locked.
+**Symptom.** An unlock gave `EPERM`, and the next lock blocked. A clone that was forked in a constructor of `dlopen` hung at its exit.
 
-**Cause.** By reading, in `guest/clone_model.cc`.
+**Cause.** These locks record their owner's thread ID, and the clone of a single thread has a new one.
 
-**Open.** No fix has been attempted.
+**Fix.** The parent redirects each module's imports of the lock functions. In a clone, the wrapper replaces a former ID of the main thread
+in the lock before the call. The dynamic linker's mutexes are found in its data, and updated before `ff_fork` returns.
+[The design](../fork-detection.md) has the other options.
 
-**Test.** `tests/known_bugs/processes/recursive_mutex_loses_owner.sh`, an expected failure.
+**Cost.** After such a fork, each lock call of the parent and the clones passes through a test and a jump. It was not measured.
+
+**Limit.** A lock keeps its former owner for a call through a pointer of `dlsym`, or from a library that the clone has loaded, until another call has updated it.
+
+**Test.** `tests/state/threads/owned_locks.c`, which failed on the old code.

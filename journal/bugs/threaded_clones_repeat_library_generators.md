@@ -1,11 +1,21 @@
-# Threaded clones repeat library generators
+# Clones that kept their process ID drew equal keys and nonces
 
-Found by a tester (a model), area `clients`.
+Found by testers (models), areas `clients` and `memory`: `threaded_clones_repeat_library_generators`, `crypto_generators_repeat_in_threaded_clones`,
+`openssl_library_context_repeats_in_threaded_clones` and `embedded_openssl_repeats_in_tasks`.
 
-**Symptom.** # a parent with a second thread forks three clones, which draw equal bytes from generators that are safe after fork(2).
+**Symptom.** libgcrypt's nonces, libbsd's `arc4random` and each further context of OpenSSL gave all clones the same bytes. With a static OpenSSL, the
+tasks of `map` drew 28 distinct values for 400 reads.
 
-**Cause.** By reading, in `guest/clone_model.cc`.
+**Cause.** They detect a fork by `getpid`. The clone reseeded only OpenSSL's default context, and `map` lifted the refusal of an embedded copy with an empty hook.
 
-**Open.** No fix has been attempted.
+**Fix.** The `getpid` import of OpenSSL and libgcrypt returns the ID plus an offset, which each attempt draws. In a module that embeds OpenSSL, only
+the generator's two calls get that alias. They are the calls of `getpid` near a reference to the name of the generator's source file. libbsd
+also writes PID files, so the clone calls `arc4random_stir` instead.
 
-**Test.** `tests/known_bugs/processes/threaded_clones_repeat_library_generators.sh`, an expected failure.
+Refusing an embedded OpenSSL under `map` was rejected, because it would fail every threaded Python that is linked statically with it.
+
+The first version searched the constants with `memmem`, which aborted a program that has AddressSanitizer (`test_program_can_contain_its_address_sanitizer`).
+
+**Cost.** The first such fork reads every module's constants, now under `map` too, and the code of each embedding module. If the calls are not found, `map` now refuses a program with other threads.
+
+**Test.** `tests/python/test_clone_model.py`, which failed on the old code.

@@ -12,6 +12,7 @@ import sys
 import tempfile
 import traceback
 from collections.abc import Callable, Iterator
+from functools import partial
 
 Hook = Callable[[], object]
 
@@ -50,6 +51,18 @@ _CHILD_HOOKS = _find_hook_list("after_in_child")
 def is_event_loop_running() -> bool:
     events = sys.modules.get("asyncio.events")
     return events is not None and events._get_running_loop() is not None
+
+
+def stop_numexpr_workers() -> Hook:
+    """Returns a function that starts them again.
+
+    `import pandas` starts these threads. They would make clones keep the process ID, because
+    numexpr starts a second pool beside them if that changes.
+    """
+    set_thread_count = getattr(sys.modules.get("numexpr"), "set_num_threads", None)
+    if set_thread_count is None or len(sys._current_frames()) > 1:  # Another thread may use them.
+        return lambda: None
+    return partial(set_thread_count, set_thread_count(1))
 
 
 def reseed_generators() -> None:

@@ -20,6 +20,7 @@ from typing import IO, Any, NoReturn
 
 from ._buffers import Buffer, borrow_buffer
 from ._fork_hooks import Hook, is_event_loop_running, reseed_generators, run_fork_hooks
+from ._fork_hooks import stop_numexpr_workers
 from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, FF_FORK_KEEP_PROCESS_ID
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
@@ -260,7 +261,15 @@ def fork(
     if is_event_loop_running():  # asyncio abandons its loop in a process with another ID.
         attributes.flags |= FF_FORK_KEEP_PROCESS_ID
     flush_standard_streams()  # Each clone would write the buffered text again.
-    return fork_with_attributes(options, attributes, scratch_views)
+    restart_workers = stop_numexpr_workers()
+    try:
+        cluster = fork_with_attributes(options, attributes, scratch_views, restart_workers)
+    except BaseException:
+        restart_workers()
+        raise
+    if not cluster.is_clone:
+        restart_workers()
+    return cluster
 
 
 def create_fork_options(
@@ -334,7 +343,7 @@ def _close_handle(handle: ctypes.c_void_p) -> None:
 def register_clone_hook(hook: Callable[[int], object]) -> None:
     """Makes each clone of every later fork call `hook(clone_id)` before fork() returns."""
     if not _clone_hooks:
-        # A hook without effect, which lifts the library's refusal of an embedded OpenSSL.
+        # A hook without effect, which lifts the library's refusals for random generators.
         check_result(library.ff_register_clone_hook(ctypes.CDLL(None).getpid, None))
     _clone_hooks.append(hook)
 

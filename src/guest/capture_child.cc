@@ -12,7 +12,7 @@
 
 #include "base/socket_io.h"
 #include "guest/last_error.h"
-#include "guest/loaded_modules.h"
+#include "guest/module_paths.h"
 
 namespace flockfork::guest {
 namespace {

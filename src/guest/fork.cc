@@ -19,7 +19,6 @@
 #include "checkpoint/agent/trampolines.h"
 #include "guest/atomic_list.h"
 #include "guest/capture_child.h"
-#include "guest/clone_model.h"
 #include "guest/cluster_handle.h"
 #include "guest/daemon_connection.h"
 #include "guest/exit_report.h"
@@ -27,6 +26,7 @@
 #include "guest/fork_lock.h"
 #include "guest/hints.h"
 #include "guest/last_error.h"
+#include "guest/model/clone_model.h"
 #include "guest/own_mappings.h"
 
 namespace flockfork::guest {
@@ -76,7 +76,7 @@ int ChooseCloneModel(uint32_t flags, CloneModel& model) {
 class ForkExchange {
  public:
   ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes,
-               const ForkHints& hints, bool has_new_process_id)
+               const ForkHints& hints, const CloneModel& model)
       : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
@@ -84,7 +84,8 @@ class ForkExchange {
                                                                     : nullptr),
         deadline_(options.timeout_ms != 0 ? options.timeout_ms : kDefaultTimeoutMs),
         hints_(hints),
-        replaced_pid_(has_new_process_id ? getpid() : 0) {}
+        model_(model),
+        replaced_pid_(model.HasNewProcessId() ? getpid() : 0) {}
 
   // Fills `handle` and returns 0 in the parent and in each clone, or fails in the parent alone.
   int Run(ff_cluster& handle) {
@@ -169,6 +170,7 @@ class ForkExchange {
 
   // Step 4. A clone without a grant is unlisted and must not return.
   int FinishInClone() {
+    model_.TransferLocks();
     UniqueFd channel;
     if (connection_.ReceiveReply(Deadline(), &grant_, sizeof grant_, &channel) != 0) {
       _exit(EXIT_FAILURE);
@@ -260,6 +262,7 @@ class ForkExchange {
   int (*is_cancelled_)();
   Deadline deadline_;
   const ForkHints& hints_;
+  const CloneModel& model_;
   pid_t replaced_pid_;
   DaemonConnection connection_{GetLocalSocketPath()};
   ForkGrant grant_;
@@ -284,8 +287,7 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
   CloneModel model;
   if (const int error = ChooseCloneModel(attributes->flags, model); error != 0) return error;
 
-  if (const int error =
-          ForkExchange(*options, *attributes, hints, model.HasNewProcessId()).Run(*handle);
+  if (const int error = ForkExchange(*options, *attributes, hints, model).Run(*handle);
       error != 0) {
     return error;
   }

@@ -48,9 +48,16 @@ size_t MeasureCloneHosts(const char* clone_hosts) {
 }
 
 int ValidateAttributes(const ff_fork_attributes& attributes) {
-  constexpr uint32_t kLibraryFlags = FF_FORK_CANCELLABLE | FF_FORK_KEEP_PROCESS_ID;
+  constexpr uint32_t kLibraryFlags =
+      FF_FORK_CANCELLABLE | FF_FORK_KEEP_PROCESS_ID | kMayReplaceProcessId;
   if ((attributes.flags & ~(guest_protocol::kAllForkFlags | kLibraryFlags)) != 0) {
     return SetLastError(-EINVAL, "ff_fork: flags=%#x has an unknown bit", attributes.flags);
+  }
+  if ((attributes.flags & FF_FORK_CALLING_THREAD) != 0 &&
+      (attributes.flags & FF_FORK_KEEP_PROCESS_ID) != 0) {
+    return SetLastError(-EINVAL,
+                        "ff_fork: FF_FORK_KEEP_PROCESS_ID excludes FF_FORK_CALLING_THREAD, whose "
+                        "clones are copies of a fork(2) child");
   }
   if (attributes.task_queue != nullptr && attributes.task_queue->queue_id == 0) {
     return SetLastError(-EINVAL,

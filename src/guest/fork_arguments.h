@@ -7,6 +7,10 @@
 
 namespace flockfork::guest {
 
+// With FF_FORK_KEEP_PROCESS_ID, for a program that cannot register a clone hook: if a generator
+// would cause a refusal, the clones get a new ID where that is possible.
+inline constexpr uint32_t kMayReplaceProcessId = 1U << 30;
+
 // Returns 0, or sets the last error and returns a negative errno value.
 int ValidateForkCall(const ff_fork_options& options, const ff_fork_attributes& attributes);
 

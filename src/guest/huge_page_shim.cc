@@ -143,4 +143,14 @@ void* mmap(void* hint, size_t size, int protection, int flags, int fd, off_t off
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
+// A later lookup would wait for any dlopen(3) of another thread, which a fork may have paused.
+[[gnu::constructor]] static void FindNextDefinitions() {
+  GetNextDefinition<realloc>("realloc");
+  GetNextDefinition<malloc>("malloc");
+  GetNextDefinition<calloc>("calloc");
+  GetNextDefinition<aligned_alloc>("aligned_alloc");
+  GetNextDefinition<posix_memalign>("posix_memalign");
+  GetNextDefinition<mmap>("mmap");
+}
+
 }  // namespace flockfork

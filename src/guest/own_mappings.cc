@@ -89,7 +89,8 @@ std::optional<bool> ProbeFileMappingMode(uint64_t address) {
 
 bool FindMappingPart(AddressRange range, bool reads_flags, MappingPart& part) {
   if (range.size_bytes == 0) return false;
-  LineReader reader(reads_flags ? "/proc/self/smaps" : "/proc/self/maps");
+  // Those of /proc/self are empty once the main thread has exited.
+  LineReader reader(reads_flags ? "/proc/thread-self/smaps" : "/proc/thread-self/maps");
   for (char line[kMaxLineBytes]; reader.ReadLine(line);) {
     char* field = nullptr;
     const uint64_t start = std::max<uint64_t>(range.address, std::strtoull(line, &field, 16));

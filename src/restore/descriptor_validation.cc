@@ -168,7 +168,9 @@ absl::Status ValidateCredentials(const proto::Credentials& credentials, uint32_t
 
 absl::Status ValidateThreads(const proto::Descriptor& descriptor) {
   FF_REQUIRE(descriptor.threads_size() <= kMaxThreadCount);
-  FF_REQUIRE(descriptor.parent_pid() == 0 || descriptor.threads_size() == 1);
+  FF_REQUIRE(
+      descriptor.parent_pid() == 0 ||
+      (descriptor.threads_size() > 0 && descriptor.threads(0).tid() == descriptor.calling_tid()));
   absl::flat_hash_set<int32_t> tids;
   for (const proto::Thread& thread : descriptor.threads()) {
     FF_REQUIRE(thread.tid() > 1 && thread.tid() < kMaxPid && tids.insert(thread.tid()).second);

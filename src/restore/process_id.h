@@ -13,7 +13,7 @@ pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid);
 // Returns a random ID that no thread of `descriptor` has.
 absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor);
 
-// If `descriptor` has a parent_pid, gives its only thread, and so the process, a random ID. Random
+// If `descriptor` has a parent_pid, gives its main thread, and so the process, a random ID. Random
 // generators detect a fork by that change, and some mix the ID into their output.
 absl::Status AssignProcessId(proto::Descriptor& descriptor);
 

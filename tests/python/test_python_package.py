@@ -319,9 +319,12 @@ def test_threaded_clones_keep_their_threads_and_reseed_generators(run_script):
     """)
 
 
-def test_threaded_fork_with_embedded_openssl_needs_a_clone_hook(run_script, tmp_path):
+def test_threaded_fork_with_unrecognized_openssl_needs_a_clone_hook(run_script, tmp_path):
+    path = tmp_path / "embedded.so"
     options = ["-shared", "-Wl,-u,RAND_bytes,--exclude-libs,ALL", "-l:libcrypto.a"]
-    subprocess.run(["cc", "-o", tmp_path / "embedded.so", *options], check=True)
+    subprocess.run(["cc", "-o", path, *options], check=True)
+    # As in a build without file names, the generator's code cannot be located.
+    path.write_bytes(path.read_bytes().replace(b"rands/drbg.c", bytes(len("rands/drbg.c"))))
     run_script(f"""
         import ctypes
         ctypes.CDLL("{tmp_path}/embedded.so")

@@ -28,6 +28,7 @@ PROGRAMS_WITH_OWN_TEST = {
     "finished_transfer_in_parent",
     "fork_beside_discard",
     "fork_beside_mremap",
+    "fork_handlers",
     "hugetlb_memory",
     "mapped_writers",
     "moved_shared_memory",
@@ -117,6 +118,13 @@ def test_fork_safe_generator_never_repeats(shared_pool, tmp_path, generator, thr
     tokens = (tmp_path / "tokens").read_text().split()
     # The parent writes 2 tokens, and each of 4 clone IDs 10 with its attempts and descendants.
     assert len(set(tokens)) == len(tokens) == 42
+
+
+def test_fork_handlers_run_or_are_logged(shared_pool, tmp_path):
+    *single_ids, threaded_id = run_program(shared_pool, tmp_path, "fork_handlers").split()
+    assert "skipped" not in read_logs(shared_pool, single_ids)
+    log = read_logs(shared_pool, [threaded_id])
+    assert re.search(r"skipped a pthread_atfork handler of \S*/fork_handlers,", log)
 
 
 def test_signal_ends_an_untimed_wait_whose_code_is_not_fetched(create_pool, tmp_path):

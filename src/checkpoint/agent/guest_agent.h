@@ -21,7 +21,7 @@ enum class AgentRole { kParent, kClone };
 //
 // Unless `timeout_ms` is -1, the result is -ETIMEDOUT if the daemon has not finished by then.
 //
-// Clones keep the process ID if `replaced_pid` is 0. Otherwise the process must have one thread,
+// Clones keep the process ID if `replaced_pid` is 0. Otherwise the caller must be the main thread,
 // and each clone gets an ID that differs from both `replaced_pid` and that of this process.
 int RunCheckpointAgent(int connection_fd, AgentRole* role, int parent_userfaultfd = -1,
                        int timeout_ms = -1, pid_t replaced_pid = 0);

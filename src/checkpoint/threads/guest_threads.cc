@@ -457,7 +457,9 @@ absl::Status GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
     return absl::InvalidArgumentError(
         absl::StrFormat("pid=%d is not a thread of the guest", hello_.pid));
   }
-  if (hello_.replaced_pid != 0 && descriptor.threads_size() > 1) {
+  // A guest that forks itself has checked that its other threads tolerate the new ID.
+  const bool allows_other_threads = hello_.replaced_pid == hello_.pid && hello_.tid == hello_.pid;
+  if (hello_.replaced_pid != 0 && !allows_other_threads && descriptor.threads_size() > 1) {
     return MakeRefusal("a second thread started during the call; repeat the call");
   }
   descriptor.set_parent_pid(hello_.replaced_pid);

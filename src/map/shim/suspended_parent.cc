@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "guest/fork_arguments.h"
 #include "map/shim/deferred_removals.h"
 #include "map/shim/shared_segments.h"
 #include "protocol/guest_protocol.h"
@@ -29,10 +30,7 @@ int ForkWithParameters(const map_protocol::ForkParameters& parameters, const cha
                        ff_cluster** cluster) {
   ff_fork_attributes attributes = parameters.GetAttributes(clone_hosts);
   // The program does not expect a fork, so it can hold any lock and remember its process ID.
-  attributes.flags |= FF_FORK_KEEP_PROCESS_ID;
-  // A task may repeat a plain run's random values, so an embedded OpenSSL is not refused.
-  [[maybe_unused]] static const int kHookError =
-      ff_register_clone_hook([](uint32_t, void*) {}, nullptr);
+  attributes.flags |= FF_FORK_KEEP_PROCESS_ID | guest::kMayReplaceProcessId;
   return ff_fork_with_attributes(&parameters.options, &attributes, cluster);
 }
 

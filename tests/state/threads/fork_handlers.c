@@ -15,6 +15,8 @@ static void finish_first(void) { strcat(calls, "a"); }
 static void finish_second(void) { strcat(calls, "b"); }
 static void finish_in_parent(void) { strcat(calls, "p"); }
 static void record_any_step(void) { strcat(calls, "x"); }
+static void prepare_without_child(void) { strcat(calls, "D"); }
+static void finish_without_child(void) { strcat(calls, "d"); }
 static void count_child_call(void) { ++child_call_count; }
 
 static void verify(bool is_clone) {
@@ -24,7 +26,17 @@ static void verify(bool is_clone) {
 
 static void* wait_for_signal(void* argument) { return pause() == 0 ? argument : NULL; }
 
+static void verify_calls(bool is_clone) { EXPECT(strcmp(calls, is_clone ? "DDd" : "") == 0); }
+
+/* The parent handler replaces an absent child handler, or a lock would stay locked. */
+static void fork_without_child_handlers(void) {
+  pthread_atfork(prepare_without_child, finish_without_child, NULL);
+  pthread_atfork(prepare_without_child, NULL, NULL);
+  fork_and_verify(verify_calls);
+}
+
 int main(void) {
+  EXPECT(run_in_child(fork_without_child_handlers) == 0);
   pthread_atfork(prepare_first, finish_in_parent, finish_first);
   pthread_atfork(prepare_second, finish_in_parent, finish_second);
   pthread_atfork(record_any_step, record_any_step, record_any_step);

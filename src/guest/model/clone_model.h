@@ -2,14 +2,16 @@
 
 #include <cstdint>
 
-#include "guest/fork_handlers.h"
-#include "guest/random_generators.h"
+#include "guest/model/fork_handlers.h"
+#include "guest/model/lock_owners.h"
+#include "guest/model/other_threads.h"
+#include "guest/model/random_generators.h"
 
 namespace flockfork::guest {
 
 // Libraries support two kinds of process copy, and each clone is one of them:
 //
-//   - A fork(2) child has one thread and a new process ID, and runs all fork handlers.
+//   - A fork(2) child has a new process ID, and runs all fork handlers while it has one thread.
 //   - A resumed process has all threads and the same ID, runs no fork handler, and has its random
 //     generators reseeded.
 //
@@ -21,12 +23,22 @@ class CloneModel {
 
   bool HasNewProcessId() const { return has_new_process_id_; }
 
+  // In a clone, before it calls the C library or lets a signal handler run.
+  void TransferLocks() const;
   // In a clone, before its clone hooks.
   void NotifyLibraries() const;
 
  private:
+  // Returns false if the clones must keep the process ID.
+  bool PrepareNewProcessId(uint32_t flags);
+
   bool has_new_process_id_ = false;
+  bool transfers_locks_ = false;
+  bool restarts_blas_workers_ = false;
+  bool reports_skipped_handlers_ = false;
+  BlasPools blas_pools_;
   ForkHandlers fork_handlers_;
+  LockOwners lock_owners_;
   RandomGenerators random_generators_;
 };
 

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "guest/malloc_ptr.h"
+#include "guest/model/other_threads.h"
+
+namespace flockfork::guest {
+
+// The handlers of pthread_atfork(3).
+class ForkHandlers {
+ public:
+  // In the parent, so that clones fetch none of the pages that the search reads. Returns false if
+  // the C library's table is not recognized, or if memory is exhausted.
+  bool CollectHandlers();
+
+  // For the clones of a fork(2) child, which still holds any lock that such a handler has taken.
+  void RemoveHandlersWithoutChild();
+
+  // Makes the handlers of `pools` end their workers before any other handler runs. Returns false,
+  // and removes them, if there is no other.
+  bool StopWorkersFirst(const BlasPools& pools);
+
+  // In a clone with a new process ID. Runs the prepare handlers and then the child handlers, in the
+  // order of fork(2).
+  void RunHandlers() const;
+
+  // For clones that run no handler. Returns -ENOTSUP if the code of one obtains a seed.
+  int RefuseSeedingHandlers() const;
+  // In such a clone. Names the modules of the child handlers on standard error.
+  void ReportSkippedHandlers() const;
+
+ private:
+  struct Handler {
+    void (*prepare)();
+    void (*parent)();  // Null, unless it runs in place of a child handler.
+    void (*child)();
+    void* module_handle;
+  };
+
+  std::span<Handler> GetHandlers() const { return {handlers_.get(), handler_count_}; }
+
+  MallocPtr<Handler> handlers_;
+  size_t handler_count_ = 0;
+};
+
+}  // namespace flockfork::guest
