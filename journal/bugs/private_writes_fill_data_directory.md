@@ -19,7 +19,10 @@ each process's layers and unlinked open files, and kills the largest process of 
 **The first build still failed.** The killed clone's archive stopped at `min_free_disk_mib`, but `archive_write_free` then padded the incomplete entry with zeros
 until the disk was full. That happened after any clone whose files exceeded the free space. All of the archive's writes now pass the check.
 
-**Cost.** Beside another parent's clones, a writer fails 64 MiB earlier than before, and by what it writes in 80 ms.
+**The fix caused a bug,** which a tester (a model) found. It took one sample's loss of space for a rate, so a single `fallocate` of a ninth of the free space, by any process, killed a clone
+on a nearly empty disk. The rate is now the lower of two samples, and its share of the threshold is bounded. `test_large_allocation_on_a_disk_with_room_kills_no_clone` failed before that.
+
+**Cost.** Beside another parent's clones, a writer fails 64 MiB earlier than before, and a fast one up to 320 MiB.
 
 **Open.** This samples. A single large `fallocate`, a disk without free inodes, or a stall of the daemon's thread can still fill the disk first. The other attempts then
 restart, as before. That is by reading: on the local pool's tmpfs, an allocation is no faster than a write.

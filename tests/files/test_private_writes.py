@@ -6,7 +6,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from file_views import AS_USER, run_view_pool
+from file_views import AS_USER, assign_boot_ids, run_view_pool
 from local_pool import wait_until
 
 
@@ -127,3 +127,12 @@ def test_writer_that_fills_the_disk_fails_no_other_clone(run_pool, file):
         small_writer.evaluate("cluster.commit_result(b'result')")
         member = small_writer.inspect_fork()["members"][-1]
         assert member["state"] == "succeeded", member["failure_reason"]
+
+
+def test_large_allocation_on_a_disk_with_room_kills_no_clone(run_pool):
+    mount_script = 'cd "$0"; truncate -s 2G disk; mkfs.ext4 -q disk; mount -o loop disk data'
+    with run_view_pool(run_pool, 2) as view:
+        assign_boot_ids(view.pool, 2, mount_script)
+        with view.start_fork(), view.start_fork() as writer:
+            script = "for name in a b; do fallocate -l 500M $name && sleep 0.5; done"
+            assert writer.evaluate(f"os.system({script!r})") == 0

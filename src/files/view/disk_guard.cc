@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kSampleInterval = 10ms;
 // A writer is killed if this many further samples at the current rate would reach the threshold.
 constexpr uint64_t kLookaheadSampleCount = 8;
+constexpr uint64_t kMaxLookaheadMarginCount = 4;
 constexpr int kMaxScanCount = 3;
 
 // The layers do not list these files.
@@ -91,8 +92,12 @@ TimePoint DiskGuard::CheckFreeSpace() {
   searched_headroom_bytes_ = std::max(searched_headroom_bytes_, headroom_bytes);
   // A killed writer keeps its space for a while, during which small writes must kill no other.
   const uint64_t threshold_bytes = std::min(margin_bytes, searched_headroom_bytes_ / 2);
-  if (written_bytes > 0 &&
-      headroom_bytes < threshold_bytes + kLookaheadSampleCount * written_bytes) {
+  // One allocation, or one late sample, is no rate.
+  const uint64_t sustained_bytes =
+      std::min(std::exchange(previous_written_bytes_, written_bytes), written_bytes);
+  const uint64_t lookahead_bytes =
+      std::min(kLookaheadSampleCount * sustained_bytes, kMaxLookaheadMarginCount * margin_bytes);
+  if (written_bytes > 0 && headroom_bytes < threshold_bytes + lookahead_bytes) {
     KillLargestWriter(/*min_user_bytes=*/margin_bytes);
     searched_headroom_bytes_ = headroom_bytes;
     previous_free_bytes_ = 0;  // The writer has continued during the search.

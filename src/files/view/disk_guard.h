@@ -41,6 +41,7 @@ class DiskGuard {
   absl::Mutex mutex_;
   std::list<Writer> writers_ ABSL_GUARDED_BY(mutex_);
   uint64_t previous_free_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t previous_written_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   // The most free space above the margin since the last search for the largest writer.
   uint64_t searched_headroom_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
   StepThread thread_{"ff-disk-guard", [this] { return CheckFreeSpace(); }};
