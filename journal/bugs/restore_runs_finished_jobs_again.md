@@ -17,3 +17,6 @@ key, the ID in the data directory decides.
 ended jobs can remain. A return of all members to old disks without `store init` keeps the ID, and is not recognized.
 
 **Test.** `test_restore_runs_no_job_again`.
+
+A tester (a model), area `operator`, found that a backup of `3e673cad`, which lacks the key with the cluster ID, still ran a killed job if the first daemon had no record of the former cluster either.
+`store init` now adds that key to the data that it restores: `test_restore_of_a_backup_without_a_cluster_id_runs_no_killed_job`.

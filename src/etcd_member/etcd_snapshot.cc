@@ -10,6 +10,7 @@
 #include "base/pidfd.h"
 #include "base/subprocess.h"
 #include "base/text_file.h"
+#include "etcd_member/job_cluster_key.h"
 
 namespace flockfork {
 namespace {
@@ -82,6 +83,13 @@ absl::Status DisarmAlarms(const std::filesystem::path& directory) {
                    : absl::OkStatus();
 }
 
+// Without that key, as in a backup of an earlier release, a daemon takes a restore for an upgrade.
+absl::Status AddJobClusterKey(const std::filesystem::path& directory) {
+  FF_ASSIGN_OR_RETURN(const nlohmann::json range, RunEtcdctl(directory, {"get", kJobClusterKey}));
+  if (range.contains("kvs")) return absl::OkStatus();
+  return RunEtcdctl(directory, {"put", kJobClusterKey, "0"}).status();
+}
+
 // The private etcd is a leader, so it revokes expired leases, and each revocation would add a
 // revision. The alarm rejects them, so the revision is that of the log's last entry at any time.
 absl::StatusOr<int64_t> ReadReplayedRevision(const std::filesystem::path& directory,
@@ -126,6 +134,8 @@ absl::StatusOr<int64_t> ReplayLog(const std::filesystem::path& directory,
       FF_ASSIGN_OR_RETURN(const int64_t revision,
                           ReadReplayedRevision(directory, *alarm_list, database_revision));
       if (!alarm_list->empty()) FF_RETURN_IF_ERROR(DisarmAlarms(directory));
+      // A database that is ahead of its log accepts no write, and must still be restored.
+      AddJobClusterKey(directory).IgnoreError();
       FF_RETURN_IF_ERROR(RunEtcdctl(directory, {"snapshot", "save", snapshot_path}).status());
       return revision;
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "etcd_member/job_cluster_key.h"
 #include "job_service/records/job_store.h"
 #include "maintenance/host_context.h"
 #include "results/replica_file.h"
@@ -10,8 +11,6 @@
 namespace flockfork {
 namespace {
 
-// The ID of the etcd cluster in which the unfinished jobs were accepted.
-constexpr char kJobClusterKey[] = "/flockfork/job-service/cluster-id";
 constexpr int kJobsPerPage = 64;
 constexpr size_t kConcurrentUpdateCount = 8;
 constexpr char kRestoreReason[] =
@@ -72,7 +71,7 @@ absl::Status RecoverFromEtcdRestore(EtcdClient& etcd, const DataDirectory& direc
   const bool has_left_cluster = local_id != 0 && local_id != cluster_id;
   const etcd::KeyValue key = range.entries().empty() ? etcd::KeyValue() : range.entries(0);
   if (key.value() != absl::StrCat(cluster_id)) {
-    // A backup from an earlier release lacks the key.
+    // The key is absent after an upgrade, or a restore by an earlier release.
     if (key.mod_revision() != 0 || has_left_cluster) {
       spdlog::warn("etcd has been restored; the jobs that it has as unfinished become unknown");
       FF_RETURN_IF_ERROR(EndRestoredJobs(etcd, key.mod_revision()));

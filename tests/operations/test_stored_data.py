@@ -131,6 +131,8 @@ def test_restore_after_all_files_have_moved_and_changed(data, retired_hosts):
         forget_host(pool, host)
     hosts = [host for host in (*HOSTS, QUEUE_HOST) if host not in retired_hosts]
     restore_etcd(pool, data.directory / "backup.db", ",".join(hosts))
+    for host in retired_hosts:  # This is refused while a record lists a replica on that host.
+        forget_host(pool, host)
     data.assert_data_is_whole(is_restored=True)
 
 
@@ -214,6 +216,21 @@ def test_restore_runs_no_job_again(data, end):
     assert new_job_id != job_id
     pool.inject_fault("all", "restart")  # It must not count as a further restore.
     pool.run_command("wait", new_job_id)
+
+
+def test_restore_of_a_backup_without_a_cluster_id_runs_no_killed_job(data):
+    """As when a backup of an earlier release is restored during the upgrade."""
+    pool = data.pool
+    pool.run_etcdctl("store0", "del", "/flockfork/job-service/cluster-id")
+    back_up_etcd(pool, data.directory / "backup.db")
+    pool.run_command("kill", data.queued_job_id)
+    pool.inject_fault("all", "kill-daemon")
+    for host in (*HOSTS, QUEUE_HOST):
+        (pool.get_data_directory(host) / "etcd-cluster-id").unlink()
+    restore_etcd(pool, data.directory / "backup.db")
+    pool.run_command("drain", QUEUE_HOST, "--cancel")
+    assert pool.run_command("wait", data.queued_job_id, check=False).returncode == 3
+    assert not (data.directory / "queued.txt").exists()
 
 
 def test_either_host_of_an_image_has_its_added_files(data):
