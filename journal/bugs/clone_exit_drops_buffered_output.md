@@ -14,3 +14,10 @@ Buffers of other native code stay unwritten, as after `multiprocessing.Process`.
 
 A tester (a model), area `python`, found that the first version missed xopen, `pysam.BGZFile` and zstandard, and that the clones of `map` completed their files after the call had returned, over later contents.
 Any object with `write` and `close` that holds such a descriptor is now closed, and `map` completes nothing, like `multiprocessing.Pool` (`test_clone_writes_no_buffer_after_the_call`).
+
+A tester (a model), area `clients`, found two more gaps. `tests/python/test_clone_output_files.py` has their tests.
+
+- A commit makes a clone final, so the parent read 1,122 of 2,000 rows before the clone's exit had flushed them, and a failed flush went unnoticed. A commit now flushes first. It cannot close the files,
+  which the clone may still use, so a compressed file lacks its end until the exit. Making the parent wait for the exit was rejected: a clone may keep running after its commit.
+- The search missed an HDF5 file of which only a dataset was held, a subprocess's standard input, and shelves. It also closed the descriptor of a tar stream twice. Wrappers are now closed before what they wrap.
+  A `dbm.dumb` database holds no descriptor, so a clone can inherit one. It is left to the parent, whose index the clone would overwrite.

@@ -68,6 +68,13 @@ def list_wrapped_descriptors(file: Any, depth: int = 0) -> Iterator[int]:
             yield from list_wrapped_descriptors(value, depth + 1)
 
 
+def get_wrapper_depth(file: Any, depth: int = 0) -> int:
+    """Returns the length of the longest chain of writable objects that `file` refers to."""
+    values = _get_attributes(file).values() if depth < _MAX_WRAPPER_DEPTH else ()
+    wrapped_files = (value for value in values if hasattr(type(value), "write"))
+    return max((get_wrapper_depth(value, depth + 1) for value in wrapped_files), default=depth)
+
+
 def is_output_file(file: Any) -> bool:
     """In the parent: whether `file` only writes, and to something outside the process."""
     with _ignore_errors:

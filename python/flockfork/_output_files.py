@@ -6,23 +6,29 @@ import errno
 import io
 import os
 import stat
+import sys
+import weakref
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from ._instance_search import find_instances, get_loaded_types, list_subclasses, select_instances
-from ._library_buffers import is_output_file, list_wrapped_descriptors
+from ._library_buffers import get_wrapper_depth, is_output_file, list_wrapped_descriptors
 from ._shared_state import is_standard_output, list_descriptors
 
 # Their close() writes data, although they show no descriptor and no mode.
 _CONTAINER_TYPE_NAMES = {"zipfile": "ZipFile", "h5py": "File", "pysam": "BGZFile"}
+_DATABASE_TYPE_NAMES = {"shelve": "Shelf", "dbm.dumb": "_Database"}
 _BUFFER_TYPES = (io.BufferedWriter, io.BufferedRandom)
 _flush_c_streams = ctypes.CDLL(None, use_errno=True).fflush
+_inherited_databases: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
 
 
 def _list_output_descriptors() -> set[int]:
     return {
         fd
         for fd, status, flags in list_descriptors()
-        if stat.S_ISREG(status.st_mode) and status.st_nlink > 0
+        if stat.S_ISFIFO(status.st_mode) or stat.S_ISREG(status.st_mode) and status.st_nlink > 0
         if flags & os.O_ACCMODE != os.O_RDONLY and not is_standard_output(fd)
     }
 
@@ -40,27 +46,84 @@ def _is_writer_type(candidate: type) -> bool:
     return "write" in names and "close" in names
 
 
-def close_output_files() -> None:
-    """Raises if a file cannot be written. The search fetches every container that gc.freeze has not
-    excluded, so it is made only if a file is open for writing."""
-    if not (fds := _list_output_descriptors()):
-        return
+def _find_dumb_databases() -> list[Any]:
+    """They keep no descriptor, so a clone can inherit one that its parent writes."""
+    types = get_loaded_types({"dbm.dumb": "_Database"})
+    return find_instances(types) if types else []
+
+
+def record_parent_files() -> Callable[[], None]:
+    """Before a fork. A clone calls the result, and then leaves the parent's databases alone."""
+    databases = weakref.WeakValueDictionary({id(entry): entry for entry in _find_dumb_databases()})
+    return partial(_inherited_databases.update, databases)
+
+
+def _list_output_files(fds: set[int]) -> list[Any]:
+    """Returns each file before the files that it writes to. The search fetches every container
+    that gc.freeze has not excluded, so it is made only if a file can be open for writing."""
+    databases = [entry for entry in _find_dumb_databases() if id(entry) not in _inherited_databases]
+    if not fds and not databases:
+        return []
     container_types = get_loaded_types(_CONTAINER_TYPE_NAMES)
+    shelf_types = get_loaded_types({"shelve": "Shelf"})
     instances = find_instances([
         entry
         for entry in list_subclasses(object)
-        if _is_writer_type(entry) or issubclass(entry, container_types)
+        if _is_writer_type(entry) or issubclass(entry, container_types + shelf_types)
     ])
+    shelves = [
+        shelf
+        for shelf in select_instances(instances, *shelf_types)
+        if id(getattr(shelf, "dict", None)) not in _inherited_databases
+    ]
     files = [file for file in instances if _writes_to(file, fds)]
-    buffers = [*select_instances(files, io.TextIOWrapper), *select_instances(files, *_BUFFER_TYPES)]
-    for file in buffers:
-        file.flush()
-    # A compressor writes its trailer to one of those buffers.
     io_types = (io.TextIOWrapper, io.FileIO, *_BUFFER_TYPES)
     encoders = [file for file in files if not issubclass(type(file), io_types)]
-    for file in (*encoders, *select_instances(instances, *container_types)):
-        file.close()
-    for file in buffers:  # A text file also closes an encoder that the search has not found.
-        file.close()
-    if _flush_c_streams(None) != 0 and ctypes.get_errno() != errno.EBADF:
+    return [
+        *shelves, *databases,
+        *sorted(encoders, key=get_wrapper_depth, reverse=True),
+        *select_instances(instances, *container_types),
+        *select_instances(files, io.TextIOWrapper), *select_instances(files, *_BUFFER_TYPES),
+    ]
+
+
+def _flush_files(files: list[Any]) -> None:
+    for file in files:
+        with contextlib.suppress(BrokenPipeError):  # The reader needs no more data.
+            file.flush()
+
+
+def _flush_native_files() -> None:
+    if (hdf5 := sys.modules.get("h5py.h5f")) is not None:
+        # A dataset keeps its file open after the File object has gone.
+        for object_id in hdf5.get_obj_ids(types=hdf5.OBJ_FILE | hdf5.OBJ_DATASET | hdf5.OBJ_GROUP):
+            hdf5.flush(object_id)
+    if _flush_c_streams(None) != 0 and ctypes.get_errno() not in (errno.EBADF, errno.EPIPE):
         raise OSError(ctypes.get_errno(), "fflush of the clone's C streams failed")
+
+
+def flush_output_files() -> None:
+    """Raises if a file cannot be written. The files stay open, so an encoder's lacks its end."""
+    files = _list_output_files(fds := _list_output_descriptors())
+    for types in ((io.TextIOWrapper,), get_loaded_types({"gzip": "GzipFile"}), _BUFFER_TYPES):
+        _flush_files(select_instances(files, *types))
+    for database in select_instances(files, *get_loaded_types(_DATABASE_TYPE_NAMES)):
+        with contextlib.suppress(ValueError):  # It is closed.
+            database.sync()
+    if fds:
+        _flush_native_files()
+
+
+def close_output_files() -> None:
+    """Raises if a file cannot be written."""
+    files = _list_output_files(fds := _list_output_descriptors())
+    for types in ((io.TextIOWrapper,), _BUFFER_TYPES):
+        _flush_files(select_instances(files, *types))
+    for file in files:  # A text file also closes an encoder that the search has not found.
+        # A wrapper can have closed it, and an object with a bare descriptor would close that again.
+        wrapped_fds = fds.intersection(list_wrapped_descriptors(file))
+        if all(os.path.lexists(f"/proc/self/fd/{fd}") for fd in wrapped_fds):
+            with contextlib.suppress(BrokenPipeError):
+                file.close()
+    if fds:
+        _flush_native_files()

@@ -25,7 +25,7 @@ from ._interpreter import prefetch_interpreter
 from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, FF_FORK_KEEP_PROCESS_ID
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
-from ._output_files import close_output_files
+from ._output_files import close_output_files, flush_output_files, record_parent_files
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
 
@@ -170,7 +170,8 @@ class Cluster:
                 raise
 
     def commit_result(self, data: Buffer) -> None:
-        """Clone only. Stores the clone's one result on two hosts."""
+        """Clone only. Stores the clone's one result on two hosts, after flushing its files."""
+        self._flush_files()
         with borrow_buffer(data) as memory:
             check_result(library.ff_commit_result(self.handle, *memory))
 
@@ -184,6 +185,7 @@ class Cluster:
             if file.seekable():
                 # A buffered reader's descriptor is ahead of its position.
                 os.lseek(file.fileno(), file.tell(), os.SEEK_SET)
+            self._flush_files()
             check_result(library.ff_commit_result_file(self.handle, file.fileno()))
             return
         # The bytes of any other object, such as a decompressor or a text file, which reads ahead
@@ -198,6 +200,11 @@ class Cluster:
                 copy.writelines(iter(partial(source.read, _SMALL_BUFFER_BYTES), b""))
             copy.seek(0)
             self.commit_result_file(copy)
+
+    def _flush_files(self) -> None:
+        """The commit makes the clone final, so its parent can read those files at once."""
+        if self.is_clone:
+            flush_output_files()
 
     def read_result(self, clone_id: int, offset: int = 0, size: int | None = None) -> bytes:
         """Returns up to `size` bytes of a result from `offset`, by default all that remain."""
@@ -294,6 +301,7 @@ def fork_with_attributes(
     """Each clone calls `prepare_clone` before the program's hooks."""
     prefetch_interpreter()
     parent_pid = os.getpid()
+    exclude_parent_files = record_parent_files()
     interrupts: list[BaseException] = []
     checks = _catch_interrupts(interrupts)
     next(checks)
@@ -311,6 +319,7 @@ def fork_with_attributes(
         clone_count = 0 if is_elastic else library.ff_get_clone_ids(handle, None, 0)
         cluster = Cluster(handle, member_id, clone_count)
         if cluster.is_clone:
+            exclude_parent_files()
             _run_clone_hooks(cluster.member_id, prepare_clone, parent_pid)
         return cluster
     except BaseException:

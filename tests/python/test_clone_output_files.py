@@ -1,0 +1,115 @@
+"""A clone of flockfork.fork completes the files that it leaves open, as a plain run does."""
+
+import sys
+import textwrap
+
+import pytest
+
+PRELUDE = """
+import functools, io, os, pathlib, subprocess, time
+import flockfork
+from pytest import raises
+
+fork = functools.partial(flockfork.fork, 1, timeout=60, max_attempts=1)
+"""
+
+
+@pytest.fixture
+def run_script(shared_pool, tmp_path):
+    return lambda script: shared_pool.run_command(
+        "run", "--", "env", "-C", tmp_path, sys.executable, "-c", PRELUDE + textwrap.dedent(script)
+    )
+
+
+@pytest.mark.parametrize("call", ["commit_result(b'')", "commit_result_file(io.BytesIO())"])
+def test_files_have_their_data_at_the_commit(run_script, call):
+    run_script(f"""
+        import ctypes, gzip
+        with fork() as cluster:
+            if cluster.is_clone:
+                (table := open("table", "w")).write("rows")
+                (archive := gzip.open("archive", "wb")).write(b"rows")
+                libc = ctypes.CDLL(None)
+                libc.fopen.restype = ctypes.c_void_p
+                libc.fputs(b"rows", ctypes.c_void_p(libc.fopen(b"stdio", b"w")))
+                cluster.{call}
+                while not os.path.exists("checked"):
+                    time.sleep(0.01)
+                table.write(" and more")
+            else:
+                cluster.join_clones()
+                texts = [pathlib.Path(name).read_text() for name in ("table", "stdio")]
+                with raises(EOFError):  # An empty file would read without an error.
+                    gzip.open("archive").read()
+                pathlib.Path("checked").touch()
+        assert texts == ["rows", "rows"]
+        while pathlib.Path("table").read_text() != "rows and more":
+            time.sleep(0.01)
+    """)
+
+
+def test_clone_commits_nothing_if_a_file_cannot_be_written(run_script):
+    run_script("""
+        import resource
+        with raises(flockfork.CloneFailedError), fork() as cluster:
+            if cluster.is_clone:
+                (table := open("table", "w")).write("rows")
+                resource.setrlimit(resource.RLIMIT_FSIZE, (1, 1))
+                cluster.commit_result(b"")
+    """)
+
+
+def test_hdf5_file_of_which_only_a_dataset_is_held(run_script):
+    run_script("""
+        import h5py
+        with fork() as cluster:
+            if cluster.is_clone:
+                depths = h5py.File("depths", "w").create_dataset("depths", data=[1, 2])
+        assert list(h5py.File("depths")["depths"]) == [1, 2]
+    """)
+
+
+def test_standard_input_of_a_subprocess(run_script):
+    run_script("""
+        os.mkfifo("output")
+        with fork() as cluster:
+            if cluster.is_clone:
+                child = subprocess.Popen("exec cat >output", shell=True, stdin=subprocess.PIPE)
+                child.stdin.write(b"rows")
+                ended_child = subprocess.Popen("true", stdin=subprocess.PIPE)
+                ended_child.wait()
+                ended_child.stdin.write(b"unread")
+            else:
+                assert pathlib.Path("output").read_text() == "rows"
+    """)
+
+
+@pytest.mark.parametrize("module", ["dbm.ndbm", "dbm.dumb"])
+def test_shelf_with_changed_entries(run_script, module):
+    run_script(f"""
+        import shelve, dbm.dumb, {module}
+        inherited = shelve.Shelf(dbm.dumb.open("inherited"), writeback=True)
+        inherited["count"] = 1
+        with fork() as cluster:
+            if cluster.is_clone:
+                shelf = shelve.Shelf({module}.open("counts", "c"), writeback=True)
+                shelf.setdefault("counts", []).extend(range(1000))
+                cluster.wait_barrier()
+            else:
+                inherited["count"] = 2
+                inherited.close()
+                cluster.wait_barrier()
+        assert shelve.Shelf({module}.open("counts", "r"))["counts"] == list(range(1000))
+        assert shelve.Shelf(dbm.dumb.open("inherited"))["count"] == 2
+    """)
+
+
+def test_tar_stream(run_script):
+    run_script("""
+        import tarfile
+        with fork() as cluster:
+            if cluster.is_clone:
+                archive = tarfile.open("archive", "w|gz")
+                archive.addfile(tarfile.TarInfo("member"), io.BytesIO())
+        assert tarfile.open("archive").getnames() == ["member"]
+    """)
