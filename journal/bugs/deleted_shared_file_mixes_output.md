@@ -1,15 +1,15 @@
 # Tasks found two states of a shared file, and the job succeeded
 
 Found by testers (models) of files and of clients: `deleted_shared_file_mixes_output`, `file_in_mid_copy_mixes_output`,
-`edited_python_module_mixes_output` and `replaced_helper_library_mixes_output`.
+`edited_python_module_mixes_output`, `replaced_helper_library_mixes_output` and `retargeted_link_mixes_output`.
 
 **Symptom.** The output mixed records of two states after an optional file was deleted, while a file was being copied, after a module with
-bytecode was edited, and after a helper's library was replaced.
+bytecode was edited, after a helper's library was replaced, and after a link that blastn resolves itself got another target.
 
 **Cause.** A task's list had only the files that it had opened through libc and that were unchanged at its end. A change during the task
-counted as a private copy. Python's sources and the dynamic linker's opens were logged only for a resident parent.
+counted as a private copy. Python's sources, resolved links and the dynamic linker's opens were logged only for a resident parent.
 
-**Fix.** A task also logs whether each path that it looks up exists, the directories that it opens, the source of each `.pyc` file, and its
+**Fix.** A task also logs whether each path that it looks up exists, the directories that it opens, the links that it resolves, the source of each `.pyc` file, and its
 libraries: those of a helper at its start, and those from `dlopen` at the exit. The worker adds the hashes of each such directory's names. The
 controller fails the job if one task has found a regular file that another has not, or that another's listing lacks. A version counts as
 private only if it is later than the worker's.

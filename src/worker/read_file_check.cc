@@ -116,6 +116,17 @@ class ReadFileLister {
     file.set_is_current(true);
   }
 
+  // The worker lacks a private link, and has a later target of one that has changed since.
+  void AddLink(const fs::path& path, const std::string& canonical_path) {
+    std::error_code error;
+    if (lookup_count_ == kMaxLookupCount || canonical(path, error) == path || error) return;
+    ++lookup_count_;
+    proto::ReadFileList::Link& link = *list_.add_links();
+    link.set_path(path);
+    link.set_canonical_path(canonical_path);
+    link.set_is_local(LocatePath(path.parent_path()).is_local || LocatePath(path).is_local);
+  }
+
   // A served listing is the same in all tasks of a fork, and could need the parent's host.
   void AddListing(const std::string& path) {
     if (listed_name_count_ >= kMaxListedNameCount) return;
@@ -195,9 +206,13 @@ class ReadFileLister {
 absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
   std::map<std::tuple<std::string, uint64_t, uint64_t, int64_t>, FileLogEntry> reads;
   std::map<FileAccess, std::set<std::string>> paths_by_access;
+  std::set<std::pair<std::string, std::string>> links;
   FF_RETURN_IF_ERROR(ReadFileLog(log_fd, [&](const FileLogEntry& entry, const std::string& text) {
-    const std::string path = SimplifyPath(text);
+    const size_t path_length = text.find('\0');
+    const std::string path = SimplifyPath(text.substr(0, path_length));
     if (IsVolatilePath(path)) return;
+    if (entry.access == FileAccess::kLinkResolution)
+      links.emplace(path, text.substr(path_length + 1));
     paths_by_access[entry.access].insert(path);
     if (entry.access != FileAccess::kRead) return;
     reads[{path, entry.version.inode, entry.version.size_bytes, entry.modification_time_ns}] =
@@ -217,6 +232,9 @@ absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
     const std::string& path = std::get<std::string>(key);
     if (!was_changed(path)) lister.AddRead(path, entry);
   }
+  for (const auto& [path, canonical_path] : links) {
+    if (!was_changed(path)) lister.AddLink(path, canonical_path);
+  }
   // A path with both results can be a link of the task's own.
   for (const std::string& path : paths_by_access[FileAccess::kFailedLookup]) {
     if (!was_changed(path) && !has_access(path, FileAccess::kRead) &&
@@ -233,7 +251,9 @@ absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
     if (!was_changed(path)) lister.AddListing(path);
   }
   const proto::ReadFileList& list = lister.GetList();
-  return list.files().empty() && list.listings().empty() ? "" : list.SerializeAsString();
+  return list.files().empty() && list.listings().empty() && list.links().empty()
+             ? ""
+             : list.SerializeAsString();
 }
 
 }  // namespace flockfork

@@ -114,18 +114,37 @@ def test_task_fails_although_its_disk_has_room_again(run_pool, statement):
         assert result.returncode == 1 and "data_directory has been full" in result.stderr
 
 
-def test_task_that_ignores_the_quota_of_a_subvolume_fails(run_pool):
-    mount_script = """cd "$0"; truncate -s 1G disk; mkfs.btrfs -q disk; mkdir top
-        mount -o loop disk top; btrfs quota enable top; btrfs subvolume create top/data
-        btrfs qgroup limit 40M top/data; mount -B top/data data"""
+QUOTA_SCRIPT = """cd "$0"; truncate -s 1G disk; mkfs.btrfs -q disk; mkdir top
+    mount -o loop disk top; btrfs quota enable top; btrfs subvolume create top/data
+    btrfs qgroup limit 40M top/data; mount -B top/data data; echo $$ >pid"""
+
+
+def test_task_fails_although_its_quota_has_room_again(run_pool):
     with run_view_pool(run_pool, 2, settings={"min_free_disk_mib": 1}) as view:
-        assign_boot_ids(view.pool, 2, mount_script)
+        assign_boot_ids(view.pool, 2, QUOTA_SCRIPT)
+        view.run_script(SETUP)
+        # The quota stays full for ten of the daemon's samples.
+        script = "touch flag; head -c 60M /dev/zero >out; sleep 1; chmod 700 flag"
+        script += "; until [ ! -s out ]; do sleep 0.02; done"
+        options = [*OPTIONS, "--clones=1", "--max-attempts=1", "--collect-directory=parts"]
+        program = format_program(f"os.system({script!r})")
+        job = view.start_flockfork("map", *MAP[2:], *options, "--", *program, "{}")
+        directory = view.pool.directory / "host1"
+        prefix = ["nsenter", "-t", (directory / "pid").read_text().strip(), "-m"]
+        find_flag = [*prefix, "find", directory / "data", "-name", "flag", "-perm", "700"]
+        flag_path = wait_until(lambda: view.run_program(*find_flag, check=False).stdout.strip())
+        view.run_program(*prefix, "btrfs", "qgroup", "limit", "none", directory / "data")
+        view.run_program(*prefix, "truncate", "-s0", flag_path.removesuffix("flag") + "out")
+        assert "data_directory has been full" in job.communicate(timeout=120)[1]
+
+
+def test_task_that_ignores_the_quota_of_a_subvolume_fails(run_pool):
+    with run_view_pool(run_pool, 2, settings={"min_free_disk_mib": 1}) as view:
+        assign_boot_ids(view.pool, 2, QUOTA_SCRIPT)
         view.run_script(SETUP)
         options = [*OPTIONS, "--clones=1", "--max-attempts=1"]
-        # In the last case, the quota has room again at the exit, and no deletion shows that.
-        for size_mib, exit_status in [(1, 0), (60, 1), (61, 1)]:
-            script = f"head -c {size_mib}M /dev/zero >out" + "; sleep 2; : >out" * (size_mib == 61)
-            program = format_program(f"os.system({script!r})")
+        for size_mib, exit_status in [(1, 0), (60, 1)]:
+            program = format_program(f"os.system('head -c {size_mib}M /dev/zero >out')")
             command = ["map", *MAP[2:], *options, f"--collect-directory={size_mib}", "--", *program]
             result = view.run_flockfork(*command, "{}", check=False)
             assert result.returncode == exit_status, result.stderr

@@ -24,6 +24,9 @@ BUILD_STATIC_HELPER = """echo 'int main() { return access("data/label", 0); }' |
     cc -w -static -xc - -o helper"""
 CREATE = "echo old >data/label"
 DELETE = "rm data/label"
+CREATE_LINK = "echo old >data/first; echo new >data/second; ln -s first data/label"
+CHANGE_LINK = "ln -sf second data/label"
+READ_RESOLVED = "open(os.path.realpath('data/label')).read()"
 GLOB = "[open(path).read() for path in glob.glob('data/l*')]"
 
 
@@ -53,6 +56,7 @@ def run_job_with_change(pool, directory, expression, setup, change):
         ("read_optional('data/label')", CREATE, "rm -r data"),
         ("read_optional('data/label')", ":", CREATE),
         ("os.access('data/label', os.F_OK)", CREATE, DELETE),
+        (READ_RESOLVED, CREATE_LINK, CHANGE_LINK),
         (GLOB, CREATE, DELETE),
         (GLOB, ":", CREATE),
         ("subprocess.call('./helper')", f"{CREATE}; {BUILD_STATIC_HELPER}", DELETE),
@@ -79,7 +83,7 @@ def run_job_with_change(pool, directory, expression, setup, change):
             "echo VALUE = 22 >data/label.py",
         ),
     ],
-    ids="stat open creation access listing new_entry static library dlopen bytecode prefix".split(),
+    ids="stat open creation access link glob new_entry static library dlopen pyc prefix".split(),
 )
 def test_change_between_tasks_fails_the_job(shared_pool, tmp_path, expression, setup, change):
     exit_status, errors = run_job_with_change(shared_pool, tmp_path, expression, setup, change)
@@ -112,11 +116,13 @@ def test_file_that_changes_during_every_task_fails_the_job(shared_pool, tmp_path
     assert result.returncode == 1 and "/table after the fork point" in result.stderr
 
 
-@pytest.mark.parametrize("change", ["mv data current; mv backup data", DELETE])
+@pytest.mark.parametrize("change", ["mv data current; mv backup data", DELETE, CHANGE_LINK])
 def test_detached_parent_gets_no_older_or_deleted_file(shared_pool, tmp_path, change):
-    run_script("mkdir data backup; echo older >backup/label; " + CREATE, tmp_path)
+    is_link = change == CHANGE_LINK
+    run_script("mkdir data backup; echo older >backup/label", tmp_path)
+    run_script(CREATE_LINK if is_link else CREATE, tmp_path)
     (tmp_path / "reads.fa").write_text(">read\nA\n")
-    program = format_program("read_optional('data/label')")
+    program = format_program(READ_RESOLVED if is_link else "read_optional('data/label')")
     shared_pool.run_command("serve", tmp_path.name, "--detach", "--", *program, cwd=tmp_path)
     command = [*MAP, f"--parent={tmp_path.name}", f"--input={tmp_path}/reads.fa"]
     try:

@@ -10,6 +10,10 @@ namespace {
 
 using ReadFile = proto::ReadFileList::File;
 
+constexpr char kDetachmentText[] =
+    "since the program was detached; submit the program again, or use "
+    "`flockfork serve --detach --replace`";
+
 bool HaveOneSizeAndTime(const auto& left, const auto& right) {
   return left.size_bytes() == right.size_bytes() &&
          left.modification_time_ns() == right.modification_time_ns();
@@ -70,9 +74,7 @@ absl::Status ReadFileVersions::CompareWithCapture(const File& file, const std::s
                              std::ranges::any_of(program.captured_files(), is_same_version))) {
     return absl::OkStatus();
   }
-  return MakeChangeError(file,
-                         "since the program was detached; submit the program again, or use "
-                         "`flockfork serve --detach --replace`");
+  return MakeChangeError(file, kDetachmentText);
 }
 
 absl::Status ReadFileVersions::AddFile(const File& file, const std::string& boot_id) {
@@ -82,6 +84,23 @@ absl::Status ReadFileVersions::AddFile(const File& file, const std::string& boot
   if (!HaveOneVersion(first, file) || directory.LacksFile(file)) return MakeChangeError(file);
   if (first.use() == ReadFile::FOUND && file.use() == ReadFile::READ && file.is_current()) {
     first = file;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadFileVersions::AddLink(const proto::ReadFileList::Link& link,
+                                       const std::string& boot_id,
+                                       const proto::ProgramDescription& program) {
+  File file;
+  file.set_path(link.path());
+  const auto [entry, is_new] = canonical_paths_.try_emplace(
+      {link.is_local() ? boot_id : "", link.path()}, link.canonical_path());
+  if (entry->second != link.canonical_path()) return MakeChangeError(file);
+  if (!is_new || (link.is_local() && boot_id != program.capture_boot_id())) return absl::OkStatus();
+  for (const auto& captured : program.captured_links()) {
+    if (captured.path() == link.path() && captured.canonical_path() != link.canonical_path()) {
+      return MakeChangeError(file, kDetachmentText);
+    }
   }
   return absl::OkStatus();
 }
@@ -115,6 +134,7 @@ absl::Status ReadFileVersions::AddTask(const std::string& serialized_list,
     FF_RETURN_IF_ERROR(CompareWithCapture(file, list.boot_id(), program));
     FF_RETURN_IF_ERROR(AddFile(file, list.boot_id()));
   }
+  for (const auto& link : list.links()) FF_RETURN_IF_ERROR(AddLink(link, list.boot_id(), program));
   for (const auto& listing : list.listings()) {
     FF_RETURN_IF_ERROR(AddListing(listing, list.boot_id()));
   }

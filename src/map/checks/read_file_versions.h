@@ -36,10 +36,13 @@ class ReadFileVersions {
   absl::Status CompareWithCapture(const File& file, const std::string& boot_id,
                                   const proto::ProgramDescription& program);
   absl::Status AddFile(const File& file, const std::string& boot_id);
+  absl::Status AddLink(const proto::ReadFileList::Link& link, const std::string& boot_id,
+                       const proto::ProgramDescription& program);
   absl::Status AddListing(const proto::ReadFileList::Listing& listing, const std::string& boot_id);
 
   // By the boot ID, which is empty unless the entries are local, and the path.
   absl::flat_hash_map<std::pair<std::string, std::string>, Directory> directories_;
+  absl::flat_hash_map<std::pair<std::string, std::string>, std::string> canonical_paths_;
   absl::flat_hash_map<std::string, proto::ProgramDescription::CapturedFile> captured_files_;
 };
 

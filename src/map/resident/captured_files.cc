@@ -30,6 +30,20 @@ bool IsLinkOrMount(const fs::path& path) {
          (status.stx_attributes & (STATX_ATTR_MOUNT_ROOT | STATX_ATTR_AUTOMOUNT)) != 0;
 }
 
+void AddCapturedLinks(const std::vector<fs::path>& paths, proto::ProgramDescription& program) {
+  std::set<fs::path> seen_paths;
+  for (fs::path path : paths) {
+    for (; path.has_relative_path() && seen_paths.insert(path).second; path = path.parent_path()) {
+      std::error_code error;
+      const fs::path canonical_path = canonical(path, error);
+      if (error || canonical_path == path) continue;
+      proto::ProgramDescription::CapturedLink& link = *program.add_captured_links();
+      link.set_path(path);
+      link.set_canonical_path(canonical_path);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<fs::path> ListDataPaths(const std::vector<std::string>& command,
@@ -63,6 +77,7 @@ std::vector<fs::path> ListDataPaths(const std::vector<std::string>& command,
 }
 
 void AddCapturedFiles(const std::vector<fs::path>& paths, proto::ProgramDescription& program) {
+  AddCapturedLinks(paths, program);
   std::set<fs::path> seen_paths(paths.begin(), paths.end());
   // A large directory leaves room for the others.
   const size_t max_name_count = kMaxEntryCount / 2;

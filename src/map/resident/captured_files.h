@@ -16,7 +16,8 @@ namespace flockfork {
 std::vector<std::filesystem::path> ListDataPaths(const std::vector<std::string>& command,
                                                  const std::filesystem::path& working_directory);
 
-// Adds the files at `paths` and below them, breadth first and up to a limit. Enters no other mount.
+// Adds the links on `paths`, and the files at and below them, breadth first and up to a limit.
+// Enters no other mount.
 void AddCapturedFiles(const std::vector<std::filesystem::path>& paths,
                       proto::ProgramDescription& program);
 

@@ -129,9 +129,7 @@ void StartTaskLog(int log_fd) {
 
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
   if (access >= FileAccess::kSuccessfulLookup) return LogLookup(access, directory_fd, path);
-  if (GetTaskPid() != 0 ? access == FileAccess::kLinkResolution : !HasResidentLog()) {
-    return absl::OkStatus();
-  }
+  if (!HasFileLog()) return absl::OkStatus();
   const PrivateHeapScope private_heap;
   struct stat status {};
   const bool exists = fstatat(directory_fd, path, &status, /*flags=*/0) == 0;
@@ -148,6 +146,7 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
       return absl::OkStatus();
     }
     text += '\0' + target.native();
+    if (GetTaskPid() != 0 && !IsFirstUse(std::hash<std::string>()(text))) return absl::OkStatus();
   }
   const FileVersion version = ReadFileVersion(directory_fd, path).value_or(FileVersion());
   if (access == FileAccess::kRead && GetTaskPid() == 0)
