@@ -187,7 +187,7 @@ def test_subprocess_of_a_task_starts_after_an_upgrade_of_the_shim(run_pool):
         assign_boot_ids(view.pool, 3, mount_script)
         pid = (view.pool.directory / "host0/pid").read_text().strip()
         prefix = ["nsenter", "-t", pid, "-m"]
-        view.run_program(*prefix, view.pool.flockfork_path, *SERVE[:6], script, "{}")
+        view.run_program(*prefix, FLOCKFORK_PATH, *SERVE[:6], script, "{}")
         upgrade = 'cd "$0"; for name in libflockfork*.so*; do cp -a $name new; mv new $name; done'
         view.run_program(*prefix, "sh", "-ec", upgrade, library_directory)
         options = ["--parent=files", "--clones=1", "--clone-hosts=host2", "--output=-"]
