@@ -119,7 +119,10 @@ class ReadFileLister {
   // The worker lacks a private link, and has a later target of one that has changed since.
   void AddLink(const fs::path& path, const std::string& canonical_path) {
     std::error_code error;
-    if (lookup_count_ == kMaxLookupCount || canonical(path, error) == path || error) return;
+    if (lookup_count_ == kMaxLookupCount || IsSystemPath(canonical_path) ||
+        canonical(path, error) == path || error) {
+      return;
+    }
     ++lookup_count_;
     proto::ReadFileList::Link& link = *list_.add_links();
     link.set_path(path);
