@@ -4,8 +4,10 @@ Found by a tester (a model), area `storage`.
 
 **Symptom.** If the file system's client dies on the host of a detached job's controller, the job fails for good after one attempt, although the other hosts have the mount.
 
-**Cause.** By reading, in `job_output/part_scheduler.cc`.
+**Cause.** Most calls turn `ENOTCONN`, `EIO` or `ESTALE` into a final error.
 
-**Open.** No fix has been attempted.
+**Fix.** Before any failure becomes final, the controller probes the job's directories. If that fails, the job moves. See [the design](../detached-job-retries.md).
 
-**Test.** `tests/known_bugs/jobs/broken_controller_mount_fails_job.sh`, an expected failure.
+**Cost.** One `statfs` and `statx` for each directory of a failing job.
+
+**Test.** `test_fault_of_one_host_only_delays_jobs` with `broken_mount` and `missing_mount`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `operator`.
 
 **Symptom.** With slurm.require_allocation on the compute nodes, as docs/slurm.md says, `map --detach` on a login host is accepted. Every node refuses its controller, and the job stays queued for ever, without a reason and beyond its queue timeout.
 
-**Cause.** By reading, in `job_submission.cc`, `job_service/host/job_host.cc`.
+**Cause.** The scheduler took the refusal for a passing error.
 
-**Open.** No fix has been attempted.
+**Fix.** It remembers each daemon that has refused, until that restarts. A job whose live clone hosts have all refused fails with their message.
 
-**Test.** `tests/known_bugs/jobs/detached_job_waits_forever_under_slurm.sh`, an expected failure.
+**Cost.** The job is accepted first, since a host's record does not show the setting. It also fails if its only hosts without the setting are down.
+
+**Test.** `test_job_fails_if_its_hosts_require_an_allocation`, `JobSchedulerTest.RefusalFailsAJobOnlyIfNoOtherHostCanRunIt`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `history`.
 
 **Symptom.** Etcd loses its quorum for 15 s while `map --detach -- PROGRAM` loads its index. The command exits 1 and the load is lost.
 
-**Cause.** By reading, in `map/detached/submission.cc`.
+**Cause.** The step that stores the program's image had no retry.
 
-**Open.** No fix has been attempted.
+**Fix.** It captures and stores the program again while etcd is unavailable, up to the queue timeout. The image has no name, so a try with an unknown outcome leaves only one that expires with its pin.
 
-**Test.** `tests/known_bugs/jobs/detached_submission_fails_without_quorum.sh`, an expected failure.
+**Cost.** One capture for each try.
+
+**Test.** `test_submission_waits_for_a_quorum_after_the_index_load`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `jobs`.
 
 **Symptom.** The scheduler starts controllers on a host whose data_directory is full. With an input that the controller decodes (zstd, bzip2, xz or BAM), the detached job then fails for good at its first attempt, although all other hosts are healthy.
 
-**Cause.** By reading, in `job_service/scheduling/job_scheduler.cc`, `genomics/reads/lane_spool.cc`.
+**Cause.** A spool file reported a lack of space as `FailedPrecondition`, which is final.
 
-**Open.** No fix has been attempted.
+**Fix.** Its errors are `Unavailable`, which moves the job. See [the design](../detached-job-retries.md).
 
-**Test.** `tests/known_bugs/jobs/full_disk_on_controller_host_fails_job.sh`, an expected failure.
+**Cost.** The scheduler still starts controllers on the full host, which delays each such job by one start.
+
+**Test.** `test_fault_of_one_host_only_delays_jobs` with `full_disk`.

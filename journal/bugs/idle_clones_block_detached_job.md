@@ -4,8 +4,10 @@ Found by a tester (a model), area `core`.
 
 **Symptom.** A job whose input stream pauses holds all hosts with idle clones. It gives them up for an attached job, but a detached job stays queued without a wait_reason.
 
-**Cause.** By reading, in `src/job_service/scheduling/job_scheduler.cc`, `src/cluster/queue/fork_queue.cc`.
+**Cause.** A running job looked only for queued forks, and a queued job has none.
 
-**Open.** No fix has been attempted.
+**Fix.** The scheduler keeps the key `fork-queue/waiting-job` while a job waits for room, which counts as a queued fork. Giving each user's first job a controller would have been simpler, but a later job of higher priority could not pass it.
 
-**Test.** `tests/known_bugs/jobs/idle_clones_block_detached_job.sh`, an expected failure.
+**Cost.** Behind a backlog of detached jobs, running jobs size themselves as on a contended pool.
+
+**Test.** `test_idle_clones_give_way_to_a_detached_job`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `operator`.
 
 **Symptom.** If the shared file system is mounted some seconds after the daemons have started, as after a power cut, every accepted job uses its four attempts at once and fails for good. The shipped unit does not wait for remote-fs.target.
 
-**Cause.** By reading, in `job_scheduler.cc`.
+**Cause.** Four attempts took 1.5 s in all.
 
-**Open.** No fix has been attempted.
+**Fix.** Errors are retried with a backoff for `job_retry_timeout_seconds`. See [the design](../detached-job-retries.md).
 
-**Test.** `tests/known_bugs/jobs/late_mount_fails_detached_jobs.sh`, an expected failure.
+**Cost.** A job whose directory is gone for good fails after 10 minutes instead of 2 s. `inspect` names the cause meanwhile.
+
+**Test.** `test_jobs_wait_for_late_image_hosts_and_mounts_after_a_power_cut`, `test_job_whose_input_is_deleted_fails_and_names_it`, `JobRulesTest.ErrorsFailAJobAfterTheRetryTimeout`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `jobs`.
 
 **Symptom.** A scheduler whose host reaches etcd but no other host keeps its role. It can start controllers only on itself, so every job of the pool makes all four attempts there and fails, or stays queued.
 
-**Cause.** By reading, in `job_service/scheduling/scheduler_driver.cc`.
+**Cause.** The role depended only on the lease, and the scheduler's own host was the only one that accepted its calls.
 
-**Open.** No fix has been attempted.
+**Fix.** A scheduler that reaches no other host for 8 s resigns, and is no candidate for 15 s. The janitor, which resigns likewise, wakes another. Errors on such a host use no attempt. See [the design](../detached-job-retries.md).
 
-**Test.** `tests/known_bugs/jobs/scheduler_cut_off_from_hosts_fails_jobs.sh`, an expected failure.
+**Cost.** One more call each second while the pool has jobs.
+
+**Test.** `test_fault_of_one_host_only_delays_jobs` with `scheduler-no_peers`.

@@ -4,8 +4,10 @@ Found by a tester (a model), area `jobs`.
 
 **Symptom.** The scheduler does not know the --clone-hosts of `serve --detach`. It starts controllers on other hosts, and without room. While that host is drained, eight such jobs block all further jobs of the user, also those with a high priority for the idle rest of the pool.
 
-**Cause.** By reading, in `map/detached/submission.cc`.
+**Cause.** The parent's default is in the image's header, which only the launch read.
 
-**Open.** No fix has been attempted.
+**Fix.** The accepting daemon copies it into the job's demand.
 
-**Test.** `tests/known_bugs/jobs/scheduler_ignores_clone_hosts_of_parent.sh`, an expected failure.
+**Cost.** None. Jobs that an earlier release has accepted keep their empty list.
+
+**Test.** `test_jobs_for_the_drained_hosts_of_their_parent_block_no_other`.

@@ -37,14 +37,15 @@ absl::Status CheckSpoolSpace(int fd, uint64_t size_bytes) {
   // A tmpfs without a size limit reports no blocks.
   if (status.f_blocks == 0 || free_bytes >= size_bytes + min_free_disk_bytes)
     return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
+  return absl::UnavailableError(absl::StrFormat(
       "no space for %d bytes: the disk has %d MiB free, and min_free_disk_mib is %d", size_bytes,
       free_bytes >> 20, min_free_disk_bytes >> 20));
 }
 
 absl::Status WriteToSpoolFile(int fd, std::string_view bytes) {
-  FF_RETURN_IF_ERROR(CheckSpoolSpace(fd, bytes.size()));
-  return WriteFully(fd, std::as_bytes(std::span(bytes)));
+  absl::Status status = CheckSpoolSpace(fd, bytes.size());
+  if (status.ok()) status = WriteFully(fd, std::as_bytes(std::span(bytes)));
+  return status.ok() ? status : absl::UnavailableError(status.message());
 }
 
 }  // namespace flockfork

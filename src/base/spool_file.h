@@ -13,10 +13,11 @@ absl::StatusOr<UniqueFd> CreateSpoolFile();
 // Sets the space that the spool files of this process leave free. It is 0 until then.
 void SetMinFreeDiskBytes(uint64_t min_free_bytes);
 
-// Returns FailedPrecondition unless the file system of `fd` has that space and `size_bytes`.
+// Returns Unavailable, since another host can have space, unless the file system of `fd` has that
+// space and `size_bytes`.
 absl::Status CheckSpoolSpace(int fd, uint64_t size_bytes);
 
-// Writes at the file's position if CheckSpoolSpace allows it.
+// Writes at the file's position if CheckSpoolSpace allows it. Each error is Unavailable.
 absl::Status WriteToSpoolFile(int fd, std::string_view bytes);
 
 }  // namespace flockfork

@@ -146,11 +146,11 @@ absl::Status InspectJob(const AdminClient& client, const std::string& job_id, bo
   FF_ASSIGN_OR_RETURN(const proto::JobRecord job, ReadJobRecord(job_id));
   Json description = DescribeJob(job.summary());
   description["controller_host"] = job.controller_host_name();
-  description["wait_reason"] = "";
+  description["wait_reason"] = job.wait_reason();
   if (const std::string& fork_id = job.summary().fork_id();
       !IsFinalJobState(job.summary().state()) && !fork_id.empty()) {
-    description["wait_reason"] =
-        client.InspectFork(fork_id).value_or(proto::ForkDetails()).wait_reason();
+    const auto fork = client.InspectFork(fork_id);
+    if (fork.ok() && !fork->wait_reason().empty()) description["wait_reason"] = fork->wait_reason();
     description["read_count"] =
         client.ReadProgress(fork_id).value_or(proto::ReadProgress()).read_count();
   }

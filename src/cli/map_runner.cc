@@ -137,8 +137,11 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> CreateDetachedParent(const MapArgu
                                          .command = program.command,
                                          .profile_options = program.profile_options,
                                          .clone_hosts = program.launch_options.clone_hosts},
-                                        std::bind_front(ExecuteWithShim, program.launch_options)));
-  FF_ASSIGN_OR_RETURN(const proto::ProgramDescription description, parent->WaitForForkPoint());
+                                        std::bind_front(ExecuteWithShim, program.launch_options),
+                                        arguments.options.fork_attributes.queue_timeout_ms * 1ms));
+  FF_ASSIGN_OR_RETURN(
+      const proto::ProgramDescription description,
+      MakeOutageRetry(arguments).RunCall([&] { return parent->WaitForForkPoint(); }));
   if (description.has_wrapper() && !IsKnownProgram(program.command[0], program.profile_options)) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "--detach is refused, because the wrapper %s could not continue after the program; start "

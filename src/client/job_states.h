@@ -23,6 +23,11 @@ inline std::string GetJobStateName(proto::JobSummary::State state) {
   return absl::AsciiStrToLower(proto::JobSummary::State_Name(state));
 }
 
+inline int64_t GetQueueStartUnixMicroseconds(const proto::JobRecord& record) {
+  return record.accepted_unix_us() != 0 ? record.accepted_unix_us()
+                                        : record.summary().submitted_unix_us();
+}
+
 // Returns the update of a new controller, which continues the job of `record`.
 inline proto::JobUpdate MakeInitialUpdate(const proto::JobRecord& record) {
   proto::JobUpdate update;

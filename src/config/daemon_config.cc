@@ -100,6 +100,7 @@ void ReadLimits(TableReader& reader, DaemonConfig& config) {
   reader.ReadInteger("max_clone_count", config.max_clone_count, 0);
   reader.ReadInteger("max_fork_count", config.max_fork_count, 0);
   reader.ReadSeconds("restart_timeout_seconds", config.restart_timeout);
+  reader.ReadSeconds("job_retry_timeout_seconds", config.job_retry_timeout);
   reader.ReadSeconds("disk_timeout_seconds", config.disk_timeout);
   reader.ReadInteger("min_tree_clone_count", config.min_tree_clone_count, 2);
   reader.ReadBoolean("standby", config.is_standby_enabled);

@@ -70,6 +70,7 @@ struct DaemonConfig {
   Duration source_timeout = 60s;   // A clone fails after waiting this long for a lost page.
   Duration restart_timeout = 60s;  // A clone fails after waiting this long for a new host.
   Duration disk_timeout = 60s;  // The host leaves the pool while a write of one byte takes longer.
+  Duration job_retry_timeout = 10min;   // A detached job fails after errors for this long.
   bool is_standby_enabled = true;       // For the forks that this host coordinates.
   bool trusts_file_timestamps = false;  // See CaptureRequest.
   uint32_t min_tree_clone_count = 24;   // Forks of this size start through a CallTree.

@@ -236,8 +236,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
       std::bind_front(&ImageRepair::RunPass, &image_repair);
   const HostContext host_context{*etcd,           *channels, *registry, hosts,
                                  *data_directory, parents,   &images};
-  JobHost jobs(host_context,
-               {config.GetGuestSocketPath(), config.requires_slurm_allocation, config.retention});
+  JobHost jobs(host_context, {config.GetGuestSocketPath(), config.requires_slurm_allocation,
+                              config.retention, config.job_retry_timeout});
   AddJobService(jobs, admin_options);
 
   const auto parent_recovery =

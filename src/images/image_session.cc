@@ -13,14 +13,17 @@
 #include "images/image_storage.h"
 #include "images/parent_directory.h"
 #include "proto/admin.pb.h"
+#include "proto/control.grpc.pb.h"
 #include "results/replica_placement.h"
 #include "rpc/status.h"
+#include "slurm/host_list.h"
 
 namespace flockfork {
 namespace {
 
 // A launch outlasts its own timeout while its outcome is unknown.
 constexpr Duration kLaunchOutcomeTimeout = 10s;
+constexpr Duration kPingTimeout = 2s;
 
 class ImageSession {
  public:
@@ -193,10 +196,36 @@ class ImageSession {
       const proto::HostReference& host = record.host();
       status = AddContext(ProbeReplica(context_, file, host.name()), host.name());
       if (!status.ok()) continue;
-      return is_clone_host(host) && !is_clone_host(context_.this_host) ? context_.this_host : host;
+      if (is_clone_host(host) && !is_clone_host(context_.this_host)) return context_.this_host;
+      return SpareLastCloneHost(host, fork);
     }
     return absl::UnavailableError(absl::StrFormat("cannot use the image's replicas on %s: %s",
                                                   absl::StrJoin(names, " and "), status.message()));
+  }
+
+  // Returns `host`, or another that answers if the fork could run its clones only there.
+  absl::StatusOr<proto::HostReference> SpareLastCloneHost(const proto::HostReference& host,
+                                                          const ForkRequest& fork) const {
+    FF_ASSIGN_OR_RETURN(const HostNameSet names,
+                        ExpandCloneHosts(absl::StrJoin(fork.clone_host_names, ",")));
+    FF_ASSIGN_OR_RETURN(auto others, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
+    std::erase_if(others, [&](const auto& record) {
+      return record.host().name() == host.name() || record.is_draining();
+    });
+    const auto can_run_clones = [&](const proto::HostRecord& record) {
+      return IsHostAllowed(names, record.host().name()) && record.max_clone_count() > 0;
+    };
+    if (!IsHostAllowed(names, host.name()) || std::ranges::any_of(others, can_run_clones))
+      return host;
+    for (const proto::HostRecord& record : others) {
+      grpc::ClientContext call;
+      SetDeadline(call, Clock::now() + kPingTimeout);
+      proto::EmptyReply reply;
+      proto::Control::Stub stub(context_.channels.GetChannel(record.host()));
+      const grpc::StatusCode code = stub.Ping(&call, {}, &reply).error_code();
+      if (code != grpc::UNAVAILABLE && code != grpc::DEADLINE_EXCEEDED) return record.host();
+    }
+    return host;
   }
 
   ImageService& images_;

@@ -138,8 +138,23 @@ class JobSession {
     proto::JobRecord& visible = *reply.mutable_record() = record;
     visible.clear_artifacts();
     visible.clear_file_token();
+    if (call_.operation() == JobCall::INSPECT) visible.set_wait_reason(DescribeWait(record));
     FF_RETURN_IF_ERROR(SendReply(reply));
     return record;
+  }
+
+  // The client prefers the reason of the job's fork.
+  std::string DescribeWait(const proto::JobRecord& record) const {
+    if (!record.summary().is_detached() || IsFinalJobState(record.summary().state())) return "";
+    const auto job = JobStore(context_.etcd).ReadJob(GetJobId(), GetEtcdDeadline());
+    if (job.ok() && !job->has_controller && !job->IsFinal()) {
+      const auto hosts = context_.hosts.GetLiveHosts(GetEtcdDeadline());
+      if (hosts.ok()) return DescribeJobWait(record, *hosts);
+    }
+    const bool is_starting = !record.has_clones() && !record.has_ending_state();
+    return record.wait_reason().empty() && is_starting
+               ? "waiting for its controller to open the files and start the clones"
+               : record.wait_reason();
   }
 
   absl::StatusOr<proto::JobRecord> WaitUntilFinal(bool is_kill) const {

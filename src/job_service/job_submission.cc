@@ -1,5 +1,6 @@
 #include "job_service/job_submission.h"
 
+#include "images/image_service.h"
 #include "job_files/job_file_client.h"
 #include "job_service/host/submitter_check.h"
 #include "protocol/job_id.h"
@@ -10,13 +11,19 @@ namespace flockfork {
 namespace {
 
 absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
-                                                 const proto::JobRecord& record,
+                                                 proto::JobRecord& record,
                                                  const proto::JobSpec& spec) {
   FF_ASSIGN_OR_RETURN(const ImageCatalog::Entry image,
                       ImageCatalog(context.etcd).ReadEntry(record.image_id(), GetEtcdDeadline()));
   if (image.record.owner_uid() != GetJobOwner(record.summary().job_id())) {
     return MakeImageNotFoundError(record.image_id());
   }
+  if (record.demand().clone_hosts().empty() && context.images != nullptr) {
+    FF_ASSIGN_OR_RETURN(const auto opened,
+                        context.images->GetOpenedImages().OpenImage(image.record));
+    record.mutable_demand()->set_clone_hosts(opened->default_clone_hosts);
+  }
+  record.set_accepted_unix_us(GetUnixMicroseconds());
   etcd::TxnRequest request;
   JobStore::AppendCreation(request, record, spec);
   if (record.has_secret_spec()) {
@@ -56,7 +63,7 @@ absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& call
     if (call.image_id().empty()) return MakeJobNotFoundError(record.summary().job_id());
 
     if (!is_checked) {
-      FF_RETURN_IF_ERROR(StoreQuota(context.etcd).CheckRoomForFork(GetEtcdDeadline()));
+      FF_RETURN_IF_ERROR(StoreQuota(context.etcd).CheckRoomForJob(GetEtcdDeadline()));
       FF_RETURN_IF_ERROR(
           CheckSubmitterDomain(caller.connection_fd, host.GetOptions().guest_socket_path, record));
     }

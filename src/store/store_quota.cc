@@ -44,29 +44,31 @@ bool HasSpaceAlarm(const etcd::StatusResponse& status) {
                              [](const auto& error) { return absl::StrContains(error, "NOSPACE"); });
 }
 
-absl::Status MakeQuotaError(const etcd::StatusResponse& status, int64_t quota_bytes) {
-  return absl::ResourceExhaustedError(
-      absl::StrFormat("the records in etcd take %d KiB, more than half of its quota of %d KiB; "
-                      "collect results with "
-                      "`flockfork results`, and delete forks with `flockfork remove`",
-                      status.used_bytes() >> 10, quota_bytes >> 10));
-}
-
 }  // namespace
 
-absl::Status StoreQuota::CheckRoomForFork(TimePoint deadline) {
+absl::Status StoreQuota::MakeQuotaError(const etcd::StatusResponse& status, int64_t quota_bytes,
+                                        const Limit& limit) {
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("the records in etcd take %d KiB, more than %s of its quota of %d KiB; "
+                      "collect results with "
+                      "`flockfork results`, and delete forks with `flockfork remove`",
+                      status.used_bytes() >> 10, limit.name, quota_bytes >> 10));
+}
+
+absl::Status StoreQuota::CheckRoom(const Limit& limit, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(etcd::StatusResponse status, ReadStatus(deadline));
   const auto has_room = [&] {
-    return status.used_bytes() <= std::max(kAlwaysAdmittedBytes, client_.known_quota_bytes_ / 2);
+    return status.used_bytes() <=
+           std::max(kAlwaysAdmittedBytes, client_.known_quota_bytes_ / 8 * limit.eighth_count);
   };
   if (!has_room()) client_.known_quota_bytes_ = client_.read_quota_();
   if (has_room()) return absl::OkStatus();
-  if (HasSpaceAlarm(status)) return MakeQuotaError(status, client_.known_quota_bytes_);
+  if (HasSpaceAlarm(status)) return MakeQuotaError(status, client_.known_quota_bytes_, limit);
   // etcd counts the pages of a compaction as free only after further writes.
   FF_RETURN_IF_ERROR(DiscardHistory(deadline));
   FF_RETURN_IF_ERROR(DiscardHistory(deadline));
   FF_ASSIGN_OR_RETURN(status, ReadStatus(deadline));
-  return has_room() ? absl::OkStatus() : MakeQuotaError(status, client_.known_quota_bytes_);
+  return has_room() ? absl::OkStatus() : MakeQuotaError(status, client_.known_quota_bytes_, limit);
 }
 
 absl::Status StoreQuota::ReclaimSpace(TimePoint deadline) {
@@ -81,7 +83,7 @@ absl::Status StoreQuota::ReclaimSpace(TimePoint deadline) {
   }
   FF_ASSIGN_OR_RETURN(status, ReadStatus(deadline));
   if (status.file_bytes() > quota_bytes - quota_bytes / 32)
-    return MakeQuotaError(status, quota_bytes);
+    return MakeQuotaError(status, quota_bytes, kForkLimit);
   spdlog::warn("etcd had reached its quota; it now has file_bytes={}", status.file_bytes());
   return ClearAlarms(deadline);
 }

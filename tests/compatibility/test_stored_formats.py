@@ -78,7 +78,7 @@ def test_results_of_an_earlier_release_are_moved_and_restored(load_fixture, fixt
 
 @pytest.mark.parametrize("fixture_path", JOB_FIXTURE_PATHS, ids=lambda path: path.stem)
 def test_job_records_and_history_of_an_earlier_release_open(load_fixture, fixture_path, tmp_path):
-    pool, archive = load_fixture(fixture_path)
+    pool, archive = load_fixture(fixture_path, {"job_retry_timeout_seconds": 1})
     expected_jobs = json.loads(decode_bytes(archive["jobs"]))
     (queued_job,) = (job for job in expected_jobs.values() if job["state"] == "queued")
     del expected_jobs[queued_job["job_id"]]

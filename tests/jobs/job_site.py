@@ -1,6 +1,7 @@
 """A pool with a directory and an installation that every user can access."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 import sys
@@ -66,6 +67,12 @@ class JobSite:
 
     def submit_job(self, sample: Sample, *options: Argument, **keywords: Any) -> str:
         return str(self.run_map(sample, "--detach", *options, **keywords).stdout.strip())
+
+    def list_image_hosts(self) -> tuple[str, str]:
+        """Returns the hosts on which the aligner's image was stored."""
+        pattern = r" stored on (host\d+) and (host\d+)"
+        first_host, second_host = re.findall(pattern, self.pool.read_daemon_log("host0"))[0]
+        return first_host, second_host
 
     def list_jobs(self, sample: Sample) -> list[Any]:
         rows = self.pool.read_json("jobs")

@@ -42,11 +42,11 @@ def start_isolated_map(site, sample, *command, variables=None):
     return site.pool.start_command(*prefix, site.flockfork_path, *arguments, env=environment)
 
 
-def start_map_with_waiting_wrapper(site, sample):
+def start_map_with_waiting_wrapper(site, sample, program=None):
     """Returns once the tasks have finished. The wrapper continues when the returned path exists."""
     marker_path = sample.input_path.with_name("aligned")
     script = '"$@"; touch $0; while [ ! -e $0.continue ]; do sleep 0.05; done'
-    command = ("--", "sh", "-c", script, marker_path, site.aligner_path, "{}")
+    command = ("--", "sh", "-c", script, marker_path, *(program or (site.aligner_path, "{}")))
     process = start_isolated_map(site, sample, *command)
     wait_until(marker_path.exists, 120)
     return process, marker_path.with_suffix(".continue")
@@ -91,6 +91,23 @@ def test_recovered_job_has_its_read_count_or_none(site):
     assert exit_status == 0
     site.assert_job_succeeds(job_id, sample)
     assert site.list_jobs(sample)[0]["read_count"] in (100, None)
+
+
+def test_moved_output_is_not_taken_for_a_discarded_one(site):
+    sample = site.create_sample()
+    merged_path = sample.input_path.with_name("positions")
+    program = site.format_classifier_command(merged_path)
+    process, continue_path = start_map_with_waiting_wrapper(site, sample, program)
+    job_id = site.wait_until_running(sample)["job_id"]
+    site.pool.inject_fault(HOST, "kill-daemon")
+    try:
+        continue_path.touch()
+        assert process.wait(120) == 0
+        sample.output_path.rename(sample.output_path.with_name("moved.sam"))
+        assert site.run_command("wait", job_id, check=False).returncode == 3
+    finally:
+        site.pool.inject_fault(HOST, "restart")
+    assert merged_path.exists()
 
 
 @pytest.mark.parametrize("command", ["kill", "remove"])

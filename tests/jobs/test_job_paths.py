@@ -253,7 +253,10 @@ def test_controller_refuses_its_own_file_system_with_an_equal_inode(run_pool, tm
             (tmp_path / name).mkdir()
             subprocess.run([*mount_command, tmp_path / name], check=True)
         (tmp_path / "reads/a.fa").write_text(">a\nACGT\n")
-        with tempfile.TemporaryDirectory() as path, run_pool(3, host_directory=path) as pool:
+        with (
+            tempfile.TemporaryDirectory() as path,
+            run_pool(3, host_directory=path, settings={"job_retry_timeout_seconds": 1}) as pool,
+        ):
             enter_command = ("nsenter", "--mount", f"--target={pool.get_daemon_pid('host2')}")
             subprocess.run([*enter_command, *mount_command, tmp_path / "results"], check=True)
             options = ("--clones=1", "--clone-hosts=host2", "--input=reads/a.fa")

@@ -77,7 +77,8 @@ absl::StatusOr<bool> ForkQueue::HasOtherWaiters(const std::string& fork_id, Time
   constexpr Duration kGrantDelay = 300ms;
   QueueStore store(etcd_);
   FF_ASSIGN_OR_RETURN(const QueueSample first, store.SampleEntries(fork_id, deadline));
-  if (first.is_partial || first.waiting_fork_ids.empty()) return first.is_partial;
+  if (first.is_partial || first.has_waiting_job) return true;
+  if (first.waiting_fork_ids.empty()) return false;
   std::this_thread::sleep_for(kGrantDelay);
   FF_ASSIGN_OR_RETURN(const QueueSample second, store.SampleEntries(fork_id, deadline));
   return std::ranges::any_of(first.waiting_fork_ids, [&](const std::string& waiting_id) {

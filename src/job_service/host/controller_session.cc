@@ -6,6 +6,7 @@
 
 #include "base/fd_wait.h"
 #include "client/framing.h"
+#include "job_service/host/pool_faults.h"
 
 namespace flockfork {
 namespace {
@@ -101,7 +102,8 @@ void ControllerSession::ServeSubmitter(int socket_fd, const proto::JobRecord& re
   StoreLastUpdate(socket_fd, create_record);
 }
 
-absl::StatusOr<proto::JobRecord> ControllerSession::ClaimEpoch(int64_t revision) {
+absl::StatusOr<proto::JobRecord> ControllerSession::ClaimEpoch(int64_t revision,
+                                                               Duration retry_timeout) {
   const auto claim_job = [&](StoredJob& job) {
     FF_RETURN_IF_ERROR(RequireRecord(job));
     // An earlier try with an unknown outcome can have taken effect.
@@ -111,6 +113,7 @@ absl::StatusOr<proto::JobRecord> ControllerSession::ClaimEpoch(int64_t revision)
     }
     if (job.revision != revision) return absl::AbortedError("the job's record has changed");
     FF_RETURN_IF_ERROR(ClaimJob(job, context_.GetHostName()));
+    job.record.set_retry_timeout_ms(std::max<int64_t>(retry_timeout / 1ms, 1));
     epoch_ = job.record.epoch();
     return absl::OkStatus();
   };
@@ -122,29 +125,54 @@ absl::StatusOr<proto::JobRecord> ControllerSession::ClaimEpoch(int64_t revision)
     FF_RETURN_IF_ERROR(job.status());
     update_ = MakeInitialUpdate(job->record);
     update_.set_log_tail(job->record.log_tail());
-    return std::move(job->record);
+    claim_time_ = Clock::now();
+    return claimed_record_ = std::move(job->record);
   }
 }
 
-void ControllerSession::ServeProcess(const ControllerProcess& process) {
+void ControllerSession::ServeProcess(const ControllerProcess& process,
+                                     ControllerWatchdog& watchdog) {
   const int socket_fd = process.GetSocketFd();
   const std::string earlier_log = update_.log_tail();
   while (true) {
     const bool is_open = ReceiveUpdates(socket_fd);
     update_.set_log_tail(earlier_log + process.ReadLogTail());
     if (!is_open) {
-      return FailEpoch(absl::UnavailableError("its controller was killed or has crashed"));
+      return FailEpoch(absl::UnavailableError("its controller was killed or has crashed"),
+                       proto::JobUpdate::CRASH);
     }
-    if (IsLastUpdate()) return StoreLastUpdate(socket_fd, RequireRecord);
+    if (update_.is_final()) return StoreLastUpdate(socket_fd, RequireRecord);
+    if (update_.requests_retry()) {
+      const bool is_mismatch = update_.retry_cause() == proto::JobUpdate::MISMATCH;
+      return StoreRetryRequest(socket_fd,
+                               is_mismatch ? proto::JobUpdate::MISMATCH : proto::JobUpdate::ERROR);
+    }
+    if (const absl::Status status = watchdog.CheckController(update_); !status.ok()) {
+      absl::StrAppend(update_.mutable_log_tail(), "flockfork: ", status.message(), "\n");
+      return FailEpoch(status);
+    }
     if (absl::IsCancelled(StoreUpdate(socket_fd, RequireRecord))) return;
   }
 }
 
-void ControllerSession::FailEpoch(const absl::Status& error) {
+void ControllerSession::StoreRetryRequest(int socket_fd, proto::JobUpdate::RetryCause cause) {
+  if (cause == proto::JobUpdate::ERROR && !claimed_record_.has_ending_state()) {
+    if (const absl::Status fault = FindPoolFault(context_, claimed_record_, claim_time_);
+        !fault.ok()) {
+      cause = proto::JobUpdate::POOL_FAULT;
+      update_.set_failure_reason(std::string(fault.message()));
+    }
+  }
+  update_.set_retry_cause(cause);
+  update_.set_epoch_ms((Clock::now() - claim_time_) / 1ms);
+  StoreLastUpdate(socket_fd, RequireRecord);
+}
+
+void ControllerSession::FailEpoch(const absl::Status& error, proto::JobUpdate::RetryCause cause) {
   spdlog::warn("job_id={} epoch={} failed: {}", job_id_, epoch_, error.ToString());
   update_.set_requests_retry(true);
   update_.set_failure_reason(std::string(error.message()));
-  StoreLastUpdate(/*socket_fd=*/-1, RequireRecord);
+  StoreRetryRequest(/*socket_fd=*/-1, cause);
 }
 
 }  // namespace flockfork

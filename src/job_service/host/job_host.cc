@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/thread_start.h"
+#include "client/framing.h"
 #include "job_service/history/file_audit.h"
+#include "job_service/host/pool_faults.h"
 #include "job_service/records/job_fork.h"
 #include "rpc/status.h"
 
@@ -11,7 +15,7 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kAuditInterval = 20s;
-// Covers the return of both hosts of a spec after a power loss.
+// For a cleanup, which has few attempts. Covers the return of a spec's hosts after a power loss.
 constexpr Duration kSpecReadTimeout = 150s;
 constexpr Duration kSpecRetryInterval = 250ms;
 
@@ -57,7 +61,8 @@ absl::StatusOr<proto::JobSpec> JobHost::ReadSpec(const proto::JobRecord& record,
 }
 
 void JobHost::RunController(ControllerSession& session, int64_t revision) const {
-  const absl::StatusOr<proto::JobRecord> record = session.ClaimEpoch(revision);
+  const absl::StatusOr<proto::JobRecord> record =
+      session.ClaimEpoch(revision, options_.retry_timeout);
   if (!record.ok()) return;
   spdlog::info("job_id={} epoch={} starts its controller", record->summary().job_id(),
                record->epoch());
@@ -68,8 +73,10 @@ void JobHost::RunController(ControllerSession& session, int64_t revision) const 
 
   proto::ReplicatedFile secret_file;
   const auto run_process = [&]() -> absl::Status {
+    const bool is_cleanup = record->has_ending_state();
+    if (!is_cleanup) FF_RETURN_IF_ERROR(CheckJobReplicas(context_, *record));
     absl::StatusOr<proto::JobSpec> spec;
-    for (const TimePoint deadline = Clock::now() + kSpecReadTimeout;
+    for (const TimePoint deadline = Clock::now() + (is_cleanup ? kSpecReadTimeout : 0s);
          absl::IsUnavailable((spec = ReadSpec(*record, secret_file)).status()) &&
          Clock::now() < deadline;) {
       std::this_thread::sleep_for(kSpecRetryInterval);
@@ -77,9 +84,10 @@ void JobHost::RunController(ControllerSession& session, int64_t revision) const 
     proto::ControllerOrder order;
     *order.mutable_record() = *record;
     FF_ASSIGN_OR_RETURN(*order.mutable_spec(), std::move(spec));
+    ControllerWatchdog watchdog(context_, *record);  // Its end must not delay that of the process.
     FF_ASSIGN_OR_RETURN(const auto process,
                         ControllerProcess::Start(options_.guest_socket_path, order));
-    session.ServeProcess(*process);
+    session.ServeProcess(*process, watchdog);
     return absl::OkStatus();
   };
   if (const absl::Status status = run_process(); !status.ok()) session.FailEpoch(status);
@@ -117,6 +125,46 @@ grpc::Status JobHost::WakeScheduler(grpc::ServerContext* /*call*/,
                                     proto::JobHostReply* /*reply*/) {
   scheduler_.WakeScheduler();
   return grpc::Status::OK;
+}
+
+absl::StatusOr<std::unique_ptr<ControllerProcess>> JobHost::StartProbe(
+    const std::string& job_id) const {
+  FF_ASSIGN_OR_RETURN(const StoredJob job,
+                      JobStore(context_.etcd).ReadJob(job_id, GetEtcdDeadline()));
+  if (job.record.process_credentials().empty()) return MakeJobNotFoundError(job_id);
+  proto::ReplicatedFile secret_file;
+  FF_ASSIGN_OR_RETURN(const proto::JobSpec spec, ReadSpec(job.record, secret_file));
+  proto::ControllerOrder order;
+  order.set_is_probe(true);
+  order.mutable_record()->set_process_credentials(job.record.process_credentials());
+  *order.mutable_spec()->mutable_paths() = spec.paths();
+  return ControllerProcess::Start(options_.guest_socket_path, order);
+}
+
+// A process that waits for a file system can outlast SIGKILL, so each job has one at a time.
+grpc::Status JobHost::ProbeDirectories(grpc::ServerContext* /*call*/,
+                                       const proto::JobReference* request,
+                                       proto::JobHostReply* /*reply*/) {
+  if (options_.requires_slurm_allocation) return ToGrpcStatus(MakeSlurmRefusal());
+  absl::ReleasableMutexLock lock(&mutex_);
+  const auto [entry, is_new] = probed_job_ids_.insert(request->job_id());
+  if (!is_new) return {grpc::UNAVAILABLE, "an earlier probe has not ended"};
+  lock.Release();
+  std::shared_ptr<const std::string> job_id(&*entry, [this](const std::string* id) {
+    const absl::MutexLock erase_lock(&mutex_);
+    probed_job_ids_.erase(probed_job_ids_.find(*id));
+  });
+  std::promise<absl::Status> promise;
+  std::future<absl::Status> outcome = promise.get_future();
+  auto run_probe = [this, job_id = std::move(job_id), promise = std::move(promise)]() mutable {
+    const auto process = StartProbe(*job_id);
+    proto::JobUpdate update;
+    promise.set_value(process.ok() ? ReceiveFrame((*process)->GetSocketFd(), update,
+                                                  kMaxJobUpdateBytes, kDirectoryProbeTimeout)
+                                   : process.status());
+  };
+  const absl::Status status = TryStartThread([&] { std::thread(std::move(run_probe)).detach(); });
+  return ToGrpcStatus(status.ok() ? outcome.get() : status);
 }
 
 absl::Status JobHost::RunPoolDuties(const std::stop_token& stop_token) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "job_service/history/file_repair.h"
 #include "job_service/history/job_history.h"
@@ -16,6 +17,7 @@ struct JobHostOptions {
   bool requires_slurm_allocation = false;
   // If this exceeds HistoryLimits::max_age, final jobs are kept as long as their forks.
   Duration max_fork_age{};
+  Duration retry_timeout = kDefaultJobRetryTimeout;  // See job_rules.h.
 };
 
 // A daemon's part in the pool's jobs. Its threads are detached, so it must never be destroyed once
@@ -44,6 +46,8 @@ class JobHost final : public proto::JobHosts::Service {
                                 proto::JobHostReply* reply) override;
   grpc::Status WakeScheduler(grpc::ServerContext* call, const proto::JobReference* request,
                              proto::JobHostReply* reply) override;
+  grpc::Status ProbeDirectories(grpc::ServerContext* call, const proto::JobReference* request,
+                                proto::JobHostReply* reply) override;
 
  private:
   // The job's ID, and the revision that the session claims. That is 0 for a submitter.
@@ -54,6 +58,7 @@ class JobHost final : public proto::JobHosts::Service {
   void RunController(ControllerSession& session, int64_t revision) const;
   absl::StatusOr<proto::JobSpec> ReadSpec(const proto::JobRecord& record,
                                           proto::ReplicatedFile& secret_file) const;
+  absl::StatusOr<std::unique_ptr<ControllerProcess>> StartProbe(const std::string& job_id) const;
 
   const HostContext context_;
   const JobHostOptions options_;
@@ -64,6 +69,7 @@ class JobHost final : public proto::JobHosts::Service {
 
   absl::Mutex mutex_;
   std::map<SessionKey, ControllerSession> sessions_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> probed_job_ids_ ABSL_GUARDED_BY(mutex_);  // Whose probe has not exited.
 };
 
 absl::Status MakeSlurmRefusal();

@@ -1,9 +1,17 @@
 #include "job_service/records/job_rules.h"
 
+#include <algorithm>
+
 namespace flockfork {
 namespace {
 
 using proto::JobSummary;
+
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 15s;
+// Exceeds the storage's own retries. A longer epoch has also waited for hosts or run long tasks.
+constexpr Duration kMaxCountedEpochDuration = 3min;
+constexpr int kMaxFailedHostCount = 64;
 
 void SetFailureReason(proto::JobRecord& record, const std::string& reason) {
   record.mutable_summary()->set_failure_reason(reason.substr(0, kMaxLogTailBytes));
@@ -13,9 +21,23 @@ bool MayCommit(const proto::JobRecord& record) {
   return record.artifacts().is_committing() || record.artifacts().may_commit();
 }
 
+void ClearRetries(proto::JobRecord& record) {
+  record.clear_retry_count();
+  record.clear_error_ms();
+}
+
 void ClearFailedAttempts(proto::JobRecord& record) {
+  ClearRetries(record);
   record.clear_failed_attempt_count();
-  record.clear_failed_host_names();
+  // The cleanup of an attached job starts on its submitting host.
+  if (!record.summary().is_detached()) record.clear_failed_host_names();
+}
+
+void AddFailedHost(proto::JobRecord& record) {
+  auto& names = *record.mutable_failed_host_names();
+  names.erase(std::remove(names.begin(), names.end(), record.controller_host_name()), names.end());
+  if (names.size() >= kMaxFailedHostCount) names.erase(names.begin());
+  record.add_failed_host_names(record.controller_host_name());
 }
 
 void FenceController(StoredJob& job) {
@@ -42,8 +64,6 @@ void RestoreSubmitter(StoredJob& job) {
 
 void FailAttempt(StoredJob& job, const std::string& reason, int64_t now_unix_us) {
   proto::JobRecord& record = job.record;
-  FenceController(job);
-  record.add_failed_host_names(record.controller_host_name());
   record.set_failed_attempt_count(record.failed_attempt_count() + 1);
   if (record.failed_attempt_count() < kMaxControllerAttempts) return;
   if (record.has_ending_state()) {
@@ -57,6 +77,35 @@ void FailAttempt(StoredJob& job, const std::string& reason, int64_t now_unix_us)
   RequestJobEnd(job, JobSummary::FAILED, reason, now_unix_us);
 }
 
+// Adds durations instead of comparing clocks, so that neither a power cut nor a skew counts.
+void RetryJob(StoredJob& job, const proto::JobUpdate& update, int64_t now_unix_us) {
+  proto::JobRecord& record = job.record;
+  const std::string reason = update.failure_reason().substr(0, kMaxLogTailBytes);
+  FenceController(job);
+  AddFailedHost(record);
+  record.set_wait_reason(absl::StrFormat("waiting to start again after an error on %s: %s",
+                                         record.controller_host_name(), reason));
+  if (record.has_ending_state() || update.retry_cause() == proto::JobUpdate::CRASH ||
+      update.retry_cause() == proto::JobUpdate::MISMATCH) {
+    return FailAttempt(job, reason, now_unix_us);
+  }
+  if (update.retry_cause() == proto::JobUpdate::POOL_FAULT) {
+    record.set_wait_reason("waiting, because " + reason);
+  } else if (record.retry_count() > 0) {
+    const Duration epoch_duration =
+        std::min<Duration>(update.epoch_ms() * 1ms, kMaxCountedEpochDuration);
+    record.set_error_ms(record.error_ms() + (GetRetryDelay(record) + epoch_duration) / 1ms);
+  }
+  record.set_retry_count(record.retry_count() + 1);
+  const uint64_t timeout_ms =
+      record.retry_timeout_ms() != 0 ? record.retry_timeout_ms() : kDefaultJobRetryTimeout / 1ms;
+  if (record.error_ms() < timeout_ms) return;
+  RequestJobEnd(job, JobSummary::FAILED,
+                absl::StrFormat("%s; no attempt has made progress in job_retry_timeout_seconds=%g",
+                                reason, static_cast<double>(timeout_ms) / 1e3),
+                now_unix_us);
+}
+
 void CopyProgress(const proto::JobUpdate& update, proto::JobRecord& record) {
   JobSummary& summary = *record.mutable_summary();
   summary.set_read_count(update.read_count());
@@ -66,6 +115,13 @@ void CopyProgress(const proto::JobUpdate& update, proto::JobRecord& record) {
   if (record.has_clones() && summary.state() == JobSummary::QUEUED) {
     summary.set_state(JobSummary::RUNNING);
     summary.set_started_unix_us(update.started_unix_us());
+  }
+  if (update.written_task_count() > record.max_written_task_count()) {
+    record.set_max_written_task_count(update.written_task_count());
+    ClearRetries(record);
+  }
+  if (record.has_clones() || !update.stall_reason().empty()) {
+    record.set_wait_reason(update.stall_reason().substr(0, kMaxLogTailBytes));
   }
   *record.mutable_artifacts() = update.artifacts();
   record.set_log_tail(TruncateLog(update.log_tail()));
@@ -94,6 +150,12 @@ void FinalizeJob(StoredJob& job, JobSummary::State state, int64_t now_unix_us) {
   }
   job.record = std::move(record);
   job.has_controller = false;
+}
+
+Duration GetRetryDelay(const proto::JobRecord& record) {
+  const uint32_t count = record.retry_count() + record.failed_attempt_count();
+  if (count < 2) return 0s;
+  return std::min(kMinRetryDelay * (1 << std::min(count - 2, 8U)), kMaxRetryDelay);
 }
 
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name) {
@@ -140,7 +202,7 @@ absl::Status ApplyJobUpdate(StoredJob& job, uint64_t epoch, const proto::JobUpda
   } else if (update.has_live_submitter() && record.ending_state() == JobSummary::UNKNOWN) {
     RestoreSubmitter(job);
   } else if (update.requests_retry()) {
-    FailAttempt(job, update.failure_reason(), now_unix_us);
+    RetryJob(job, update, now_unix_us);
   } else if (has_failed && !record.has_ending_state()) {
     record.set_ending_state(JobSummary::FAILED);
   }

@@ -4,13 +4,18 @@
 #include <string>
 
 #include "base/status.h"
+#include "base/time.h"
 #include "client/job_states.h"
 #include "proto/job_calls.pb.h"
 
 namespace flockfork {
 
-// Controllers that crash or give up. One that is lost with its host does not count.
+// One host's fault or a passing outage only delays a detached job. A controller that ends early
+//   - with its host, or during a fault of the pool, is replaced without limit;
+//   - with an error is replaced until errors have taken the job's retry timeout without progress;
+//   - by a crash, at a replaced file or during a cleanup, uses one of kMaxControllerAttempts.
 inline constexpr uint32_t kMaxControllerAttempts = 4;
+inline constexpr Duration kDefaultJobRetryTimeout = 10min;
 
 struct StoredJob {
   const std::string& GetJobId() const { return record.summary().job_id(); }
@@ -25,6 +30,9 @@ struct StoredJob {
 
 // Gives the job the final `state` at once, without a cleanup.
 void FinalizeJob(StoredJob& job, proto::JobSummary::State state, int64_t now_unix_us);
+
+// Returns the backoff between the end of the job's last controller and the start of the next.
+Duration GetRetryDelay(const proto::JobRecord& record);
 
 // Gives the next epoch to a controller on `host_name`. Returns Aborted if the job needs none.
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name);

@@ -27,11 +27,63 @@ class JobRulesTest : public ::testing::Test {
     }
   }
 
+  // Returns the time from the end of the previous controller to the end of this one.
+  Duration EndEpoch(proto::JobUpdate::RetryCause cause, Duration duration = 1s,
+                    uint64_t written_task_count = 0) {
+    job_.record.mutable_summary()->set_is_detached(true);
+    const Duration delay = GetRetryDelay(job_.record);
+    EXPECT_OK(ClaimJob(job_, "host1"));
+    proto::JobUpdate update = MakeInitialUpdate(job_.record);
+    update.set_requests_retry(true);
+    update.set_retry_cause(cause);
+    update.set_epoch_ms(duration / 1ms);
+    update.set_written_task_count(written_task_count);
+    update.set_failure_reason("Connection refused");
+    EXPECT_OK(ApplyJobUpdate(job_, job_.record.epoch(), update, /*now_unix_us=*/1));
+    return delay + duration;
+  }
+
   void RequestEnd(JobSummary::State state) { RequestJobEnd(job_, state, "", /*now_unix_us=*/1); }
   JobSummary::State GetState() const { return job_.record.summary().state(); }
 
   StoredJob job_;
 };
+
+TEST_F(JobRulesTest, ErrorsFailAJobAfterTheRetryTimeout) {
+  Duration elapsed{};
+  while (!job_.record.has_ending_state()) elapsed += EndEpoch(proto::JobUpdate::ERROR);
+  EXPECT_GE(elapsed, 10min);
+  EXPECT_LT(elapsed, 10min + 20s);
+  EXPECT_EQ(job_.record.ending_state(), JobSummary::FAILED);
+  EXPECT_THAT(job_.record.summary().failure_reason(), HasSubstr("Connection refused"));
+  EXPECT_EQ(GetRetryDelay(job_.record), 0s);
+}
+
+TEST_F(JobRulesTest, LongEpochsStillGetSeveralAttempts) {
+  for (int count = 0; count < 4; ++count) EndEpoch(proto::JobUpdate::ERROR, 5h);
+  EXPECT_FALSE(job_.record.has_ending_state());
+}
+
+TEST_F(JobRulesTest, OnlyNewProgressRestartsTheRetryTimeout) {
+  for (int count = 0; count < 100; ++count) EndEpoch(proto::JobUpdate::ERROR, 1min, count / 5);
+  ASSERT_FALSE(job_.record.has_ending_state());
+  for (int count = 0; count < 10 && !job_.record.has_ending_state(); ++count) {
+    EndEpoch(proto::JobUpdate::ERROR, 1min, /*written_task_count=*/19);
+  }
+  EXPECT_TRUE(job_.record.has_ending_state());
+}
+
+TEST_F(JobRulesTest, FaultOfThePoolUsesNoAttemptButCrashesDo) {
+  for (int count = 0; count < 1000; ++count) EndEpoch(proto::JobUpdate::POOL_FAULT);
+  EXPECT_THAT(job_.record.wait_reason(), HasSubstr("Connection refused"));
+  EXPECT_EQ(job_.record.failed_host_names_size(), 1);
+  EndEpoch(proto::JobUpdate::ERROR);
+  for (uint32_t count = 0; count < kMaxControllerAttempts; ++count) {
+    ASSERT_FALSE(job_.record.has_ending_state());
+    EndEpoch(proto::JobUpdate::CRASH);
+  }
+  EXPECT_TRUE(job_.record.has_ending_state());
+}
 
 TEST_F(JobRulesTest, FailedFenceOfCommitLeavesOutcomeUnknown) {
   job_.record.mutable_summary()->set_is_detached(true);

@@ -11,7 +11,6 @@ namespace flockfork {
 namespace {
 
 constexpr Duration kHostRetryDelay = 5s;
-constexpr Duration kAttemptDelay = 500ms;  // For each failed attempt after the first.
 // Bounds a user's processes if the estimate of the room is wrong, as for an image of unknown size.
 constexpr size_t kMaxWaitingControllers = 8;
 
@@ -24,13 +23,47 @@ uint64_t CountRequestedCores(const proto::JobRecord& record) {
   return uint64_t{record.demand().clone_count()} * std::max(record.demand().core_count(), 1U);
 }
 
+bool HasSmallerClones(const proto::JobRecord& record, const proto::JobRecord& other) {
+  return record.demand().core_count() < other.demand().core_count() ||
+         record.demand().memory_bytes() < other.demand().memory_bytes();
+}
+
 }  // namespace
+
+std::vector<const proto::HostRecord*> FilterUsableHosts(const proto::JobRecord& record,
+                                                        std::span<const proto::HostRecord> hosts) {
+  const absl::StatusOr<HostNameSet> names = ExpandCloneHosts(record.demand().clone_hosts());
+  std::vector<const proto::HostRecord*> usable_hosts;
+  for (const proto::HostRecord& host : hosts) {
+    if (names.ok() && !host.is_draining() && IsHostAllowed(*names, host.host().name()) &&
+        CanHoldClone(GetHostCapacity(host), {}, {})) {
+      usable_hosts.push_back(&host);
+    }
+  }
+  return usable_hosts;
+}
+
+std::string DescribeJobWait(const proto::JobRecord& record,
+                            std::span<const proto::HostRecord> hosts) {
+  if (!record.has_ending_state() && FilterUsableHosts(record, hosts).empty()) {
+    const std::string& host_list = record.demand().clone_hosts();
+    return absl::StrFormat(
+        "waiting, because each host of %s is down, is draining or runs no clones",
+        host_list.empty() ? "the pool" : "--clone-hosts " + host_list);
+  }
+  if (!record.wait_reason().empty()) return record.wait_reason();
+  return record.summary().state() == proto::JobSummary::QUEUED && !record.has_ending_state()
+             ? "waiting for its turn, and for room for one clone"
+             : "waiting for a new controller";
+}
 
 // One call of Poll.
 class JobScheduler::Pass {
  public:
   Pass(JobScheduler& scheduler, PoolSnapshot pool, TimePoint now)
-      : scheduler_(scheduler), pool_(std::move(pool)), now_(now) {}
+      : scheduler_(scheduler), pool_(std::move(pool)), now_(now) {
+    SeparateRefusingHosts();
+  }
 
   std::vector<JobAction> SelectActions() {
     std::vector<Entry*> idle_entries;
@@ -45,6 +78,7 @@ class JobScheduler::Pass {
     }
     for (Entry* entry : idle_entries) RecoverOrEnqueue(*entry);
     AdmitQueuedJobs();
+    AdmitBypassedJobs();
     return std::move(actions_);
   }
 
@@ -59,17 +93,31 @@ class JobScheduler::Pass {
     Entry* first_blocked_entry = nullptr;
   };
 
-  // The hosts that would admit the job's clones.
+  void SeparateRefusingHosts() {
+    std::erase_if(pool_.hosts, [this](const proto::HostRecord& host) {
+      const auto item = scheduler_.refusals_.find(host.host().name());
+      if (item == scheduler_.refusals_.end()) return false;
+      std::optional<uint64_t>& incarnation = item->second.incarnation;
+      if (!incarnation.has_value()) incarnation = host.host().incarnation();
+      if (incarnation != host.host().incarnation()) return false;
+      refusing_hosts_.push_back(host);
+      return true;
+    });
+  }
+
+  // Returns the reason if the job has live hosts, and all of them refuse controllers.
+  std::optional<std::string> FindRefusal(const proto::JobRecord& record) {
+    if (refusing_hosts_.empty() || !ListUsableHosts(record).empty()) return std::nullopt;
+    std::vector<proto::HostRecord> undrained_hosts = pool_.hosts;
+    for (proto::HostRecord& host : undrained_hosts) host.clear_is_draining();
+    const HostList hosts = FilterUsableHosts(record, refusing_hosts_);
+    if (hosts.empty() || !FilterUsableHosts(record, undrained_hosts).empty()) return std::nullopt;
+    return scheduler_.refusals_.at(hosts.front()->host().name()).reason;
+  }
+
   const HostList& ListUsableHosts(const proto::JobRecord& record) {
     const auto [entry, is_new] = usable_hosts_.try_emplace(record.demand().clone_hosts());
-    if (!is_new) return entry->second;
-    const absl::StatusOr<HostNameSet> names = ExpandCloneHosts(entry->first);
-    for (const proto::HostRecord& host : pool_.hosts) {
-      if (names.ok() && !host.is_draining() && IsHostAllowed(*names, host.host().name()) &&
-          CanHoldClone(GetHostCapacity(host), {}, {})) {
-        entry->second.push_back(&host);
-      }
-    }
+    if (is_new) entry->second = FilterUsableHosts(record, pool_.hosts);
     return entry->second;
   }
 
@@ -103,6 +151,11 @@ class JobScheduler::Pass {
     entry.start_host = host_name;
   }
 
+  void FailJob(Entry& entry, std::string reason) {
+    AddAction(JobAction::kFailJob, entry, /*host_name=*/"");
+    actions_.back().failure_reason = std::move(reason);
+  }
+
   void StartController(Entry& entry) {
     const proto::JobRecord& record = entry.job.record;
     HostList hosts = ListUsableHosts(record);
@@ -118,10 +171,13 @@ class JobScheduler::Pass {
     if (hosts.empty()) return;
     const auto rank_host = [&](const proto::HostRecord* host) {
       const std::string& name = host->host().name();
-      return std::tuple(scheduler_.host_retry_times_.contains(name),
-                        std::ranges::count(record.failed_host_names(), name),
-                        !is_submitting_host(name), controller_counts_[name],
-                        HashStably(entry.job.GetJobId() + name));
+      // A host without a failure comes first, and then the one with the oldest.
+      const auto& failed_names = record.failed_host_names();
+      return std::tuple(
+          scheduler_.host_retry_times_.contains(name),
+          failed_names.rend() - std::find(failed_names.rbegin(), failed_names.rend(), name),
+          !is_submitting_host(name), controller_counts_[name],
+          HashStably(entry.job.GetJobId() + name));
     };
     const std::string& host_name = std::ranges::min(hosts, {}, rank_host)->host().name();
     AddAction(JobAction::kStartController, entry, host_name);
@@ -130,23 +186,36 @@ class JobScheduler::Pass {
 
   bool HasQueueTimeoutExpired(const proto::JobRecord& record) const {
     const auto timeout_ms = static_cast<int64_t>(record.demand().queue_timeout_ms());
-    return timeout_ms > 0 &&
-           pool_.now_unix_us / 1000 - record.summary().submitted_unix_us() / 1000 >= timeout_ms;
+    return timeout_ms > 0 && record.summary().state() == proto::JobSummary::QUEUED &&
+           (pool_.now_unix_us - GetQueueStartUnixMicroseconds(record)) / 1000 >= timeout_ms;
+  }
+
+  // Returns why a detached job must fail without another controller.
+  std::optional<std::string> FindFailureReason(const proto::JobRecord& record) {
+    if (std::optional<std::string> refusal = FindRefusal(record)) return refusal;
+    // Otherwise its controller tries once, and reports what the fork has lacked.
+    if (!HasQueueTimeoutExpired(record) ||
+        (record.retry_count() == 0 && !ListUsableHosts(record).empty())) {
+      return std::nullopt;
+    }
+    return absl::StrFormat("the queue timeout of %g s expired while the job was %s",
+                           static_cast<double>(record.demand().queue_timeout_ms()) / 1e3,
+                           DescribeJobWait(record, pool_.hosts));
   }
 
   void RecoverOrEnqueue(Entry& entry) {
     const proto::JobRecord& record = entry.job.record;
     const bool may_have_process = !entry.job.IsDetached() || record.epoch() != 0;
-    const uint32_t delay_count = std::max(record.failed_attempt_count(), 1U) - 1;
-    if ((pool_.has_recent_stall && may_have_process) ||
-        now_ < entry.change_time + delay_count * kAttemptDelay) {
-      return;
+    if (pool_.has_recent_stall && may_have_process) return;
+    if (entry.job.IsDetached() && !record.has_ending_state() && !pool_.has_recent_stall) {
+      if (auto reason = FindFailureReason(record)) return FailJob(entry, *std::move(reason));
     }
+    if (now_ < entry.change_time + GetRetryDelay(record)) return;
     if (record.has_ending_state() && !record.process_credentials().empty()) {
       return StartController(entry);
     }
     if (entry.job.IsDetached()) {
-      // A job that has run keeps its turn. A controller reports the expiry of the queue timeout.
+      // A job that has run keeps its turn.
       if (record.summary().state() == proto::JobSummary::RUNNING || HasQueueTimeoutExpired(record))
         return StartController(entry);
       users_[entry.owner_uid].queue.push_back(&entry);
@@ -166,8 +235,13 @@ class JobScheduler::Pass {
       });
     }
     while (true) {
-      std::erase_if(users_, [](const auto& item) {
-        return item.second.queue.empty() || item.second.waiting_count >= kMaxWaitingControllers;
+      std::erase_if(users_, [this](const auto& item) {
+        const User& user = item.second;
+        if (!user.queue.empty()) return user.waiting_count >= kMaxWaitingControllers;
+        if (user.first_blocked_entry != nullptr && user.waiting_count == 0) {
+          blocked_entries_.push_back(user.first_blocked_entry);
+        }
+        return true;
       });
       if (users_.empty()) return;
       AdmitNextJob(std::ranges::min_element(users_, {}, [](const auto& item) {
@@ -195,7 +269,24 @@ class JobScheduler::Pass {
         (can_start || pool_.has_queued_forks)) {
       StartController(*user.first_blocked_entry);
     }
-    if (can_start) StartController(entry);
+    if (!can_start) return;
+    StartController(entry);
+    admitted_entries_.push_back(&entry);
+  }
+
+  // The same for the smaller jobs of other users.
+  void AdmitBypassedJobs() {
+    scheduler_.has_job_waiting_for_room_ = false;
+    for (Entry* entry : blocked_entries_) {
+      const auto is_smaller = [entry](const Entry* other) {
+        return HasSmallerClones(other->job.record, entry->job.record);
+      };
+      if (std::ranges::any_of(admitted_entries_, is_smaller)) {
+        StartController(*entry);
+      } else {
+        scheduler_.has_job_waiting_for_room_ = true;
+      }
+    }
   }
 
   JobScheduler& scheduler_;
@@ -203,7 +294,10 @@ class JobScheduler::Pass {
   const TimePoint now_;
   std::map<std::string, HostList> usable_hosts_;     // By host list.
   std::map<std::string, size_t> controller_counts_;  // By host name.
+  std::vector<proto::HostRecord> refusing_hosts_;    // They are not in pool_.
   std::map<uid_t, User> users_;
+  std::vector<Entry*> blocked_entries_;  // The first of each user without a waiting controller.
+  std::vector<const Entry*> admitted_entries_;
   std::vector<JobAction> actions_;
 };
 

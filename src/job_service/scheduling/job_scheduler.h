@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,12 +22,14 @@ struct JobAction {
     kStartController,
     kAbandonFork,  // Of an attached job whose host is lost. If its `map` lives, it forks again.
     kEndLostJob,
+    kFailJob,  // A detached one that can get no controller.
   };
 
   Kind kind = kStartController;
   std::string job_id;
   int64_t revision = 0;  // The action has no effect on a later record.
   std::string host_name;
+  std::string failure_reason;  // Of kFailJob.
 };
 
 struct PoolSnapshot {
@@ -36,6 +40,14 @@ struct PoolSnapshot {
   // After a stall of etcd, which ends all leases, healthy hosts are about to reclaim their jobs.
   bool has_recent_stall = false;
 };
+
+// Returns those of `hosts` that would admit the clones of the job.
+std::vector<const proto::HostRecord*> FilterUsableHosts(const proto::JobRecord& record,
+                                                        std::span<const proto::HostRecord> hosts);
+
+// Returns why a detached job has no controller. `hosts` are the live ones.
+std::string DescribeJobWait(const proto::JobRecord& record,
+                            std::span<const proto::HostRecord> hosts);
 
 // A sans-IO state machine that decides which host starts which controller, and when. Its actions
 // are conditional writes, so a stale view or a second scheduler only wastes time. Not thread-safe.
@@ -51,7 +63,13 @@ class JobScheduler {
   bool HasJobWithoutController() const;
 
   std::vector<JobAction> Poll(PoolSnapshot pool, TimePoint now);
+  // Whether the last Poll has left a job queued for lack of room.
+  bool HasJobWaitingForRoom() const { return has_job_waiting_for_room_; }
   void HandleFailure(const JobAction& action, TimePoint now);
+  // Says that the daemon `host_name` starts no controller until it restarts.
+  void HandleRefusal(const std::string& host_name, std::string reason) {
+    refusals_[host_name] = {.reason = std::move(reason)};
+  }
 
  private:
   struct Entry {
@@ -63,10 +81,16 @@ class JobScheduler {
     std::string start_host;  // Of that action.
     bool has_abandoned_fork = false;
   };
+  struct Refusal {
+    std::string reason;
+    std::optional<uint64_t> incarnation;  // Set by the next Poll.
+  };
   class Pass;
 
   std::map<std::string, Entry> jobs_;                  // By ID, and so by age.
   std::map<std::string, TimePoint> host_retry_times_;  // Of the hosts that have failed a start.
+  std::map<std::string, Refusal> refusals_;            // By host name.
+  bool has_job_waiting_for_room_ = false;
 };
 
 }  // namespace flockfork

@@ -8,6 +8,7 @@ namespace flockfork {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 class JobSchedulerTest : public ::testing::Test {
@@ -72,6 +73,41 @@ TEST_F(JobSchedulerTest, BypassedJobEntersTheQueueOfForks) {
   small_job.mutable_demand()->set_core_count(1);
   PutJob(small_job);
   EXPECT_THAT(PollScheduler(), ElementsAre(0, 1));
+}
+
+TEST_F(JobSchedulerTest, JobThatAnotherUserBypassesEntersTheQueueOfForks) {
+  for (const char* name : {"host0", "host1", "host2"}) OccupyHost(name, /*core_count=*/3);
+  PutJob(MakeTestJob(0));
+  EXPECT_THAT(PollScheduler(), IsEmpty());
+  proto::JobRecord small_job = MakeTestJob(1, /*owner_uid=*/1001);
+  small_job.mutable_demand()->set_core_count(1);
+  PutJob(small_job);
+  EXPECT_THAT(PollScheduler(), ElementsAre(1, 0));
+}
+
+TEST_F(JobSchedulerTest, RetriesRotateOverTheHostsAfterABackoff) {
+  proto::JobRecord record = MakeTestJob(0);
+  for (const char* name : {"host1", "host0", "host2"}) record.add_failed_host_names(name);
+  record.set_retry_count(100);
+  PutJob(record);
+  EXPECT_THAT(PollScheduler(), IsEmpty());
+  now_ += 15s;
+  ASSERT_THAT(PollScheduler(), ElementsAre(0));
+  EXPECT_EQ(actions_[0].host_name, "host1");
+}
+
+TEST_F(JobSchedulerTest, RefusalFailsAJobOnlyIfNoOtherHostCanRunIt) {
+  PutJob(MakeTestJob(0));
+  for (const char* name : {"host0", "host1"}) scheduler_.HandleRefusal(name, "require_allocation");
+  pool_.hosts[2].set_is_draining(true);
+  EXPECT_THAT(PollScheduler(), IsEmpty());
+  pool_.hosts.pop_back();
+  ASSERT_THAT(PollScheduler(), ElementsAre(0));
+  EXPECT_THAT(actions_[0].failure_reason, HasSubstr("require_allocation"));
+  PutJob(MakeTestJob(0));
+  pool_.hosts[1].mutable_host()->set_incarnation(2);
+  ASSERT_THAT(PollScheduler(), ElementsAre(0));
+  EXPECT_EQ(actions_[0].host_name, "host1");
 }
 
 TEST_F(JobSchedulerTest, ControllerStaysOnCloneHostsThatAreNotDraining) {

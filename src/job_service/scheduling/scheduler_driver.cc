@@ -4,9 +4,12 @@
 
 #include "base/thread_start.h"
 #include "cluster/placement/placement.h"
+#include "job_service/history/replicated_files.h"
 #include "job_service/records/host_call.h"
 #include "job_service/records/job_fork.h"
 #include "job_service/records/job_store.h"
+#include "job_service/records/peer_check.h"
+#include "store/queue_store.h"
 
 namespace flockfork {
 namespace {
@@ -19,8 +22,26 @@ constexpr Duration kCandidacyDuration = 5s;
 constexpr Duration kStandbyWakeInterval = 1s;
 constexpr size_t kStandbyCount = 2;
 constexpr Duration kIdleTimeout = 2s;
+// A scheduler that reaches no other host for this long leaves the role to the janitor's host.
+constexpr Duration kIsolationTimeout = 8s;
+constexpr Duration kResignationDuration = 15s;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProbeTimeout = 400ms;
+
+absl::Status FailJob(const HostContext& context, const JobAction& action) {
+  const ReplicatedFiles files(context);
+  const auto secret_file = files.FindFile(GetSecretSpecName(action.job_id));
+  const auto end_job = [&](StoredJob& job) {
+    if (job.revision != action.revision || job.has_controller) return absl::CancelledError();
+    RequestJobEnd(job, proto::JobSummary::FAILED, action.failure_reason, GetUnixMicroseconds());
+    return absl::OkStatus();
+  };
+  FF_RETURN_IF_ERROR(JobStore(context.etcd)
+                         .UpdateJob(action.job_id, /*lease_id=*/0, end_job, GetEtcdDeadline())
+                         .status());
+  if (secret_file.ok()) files.DeleteReplicasIfUnlisted(*secret_file);
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -42,6 +63,9 @@ TimePoint SchedulerDriver::RunStep() {
     if (const absl::Status status = item.second.get(); !status.ok()) {
       spdlog::debug("job_id={} scheduling failed: {}", item.first.job_id, status.ToString());
       scheduler_.HandleFailure(item.first, Clock::now());
+      if (item.first.kind == JobAction::kStartController && absl::IsFailedPrecondition(status)) {
+        scheduler_.HandleRefusal(item.first.host_name, std::string(status.message()));
+      }
     }
     return true;
   });
@@ -59,6 +83,7 @@ absl::Status SchedulerDriver::UpdateRole() {
                       JobStore(context_.etcd).ReadKey(kJobSchedulerKey, GetEtcdDeadline()));
   role_lease_id_ = context_.registry.GetLeaseId();
   if (role.mod_revision() == 0) {
+    if (Clock::now() < next_candidacy_time_) return absl::OkStatus();
     FF_ASSIGN_OR_RETURN(const bool has_jobs,
                         JobStore(context_.etcd).HasUnfinishedJobs(GetEtcdDeadline()));
     if (!has_jobs) return absl::OkStatus();
@@ -72,7 +97,7 @@ absl::Status SchedulerDriver::UpdateRole() {
     return absl::OkStatus();
   }
   spdlog::info("this host now schedules jobs");
-  last_job_time_ = Clock::now();
+  last_peer_time_ = last_job_time_ = Clock::now();
   watch_ = context_.etcd.GetWatcher().WatchPrefix(kActiveJobPrefix, [this](const auto& update) {
     if (update.IsHeartbeat()) return;
     const absl::MutexLock lock(&mutex_);
@@ -85,8 +110,28 @@ absl::Status SchedulerDriver::UpdateRole() {
 void SchedulerDriver::DropRole() {
   watch_.reset();
   scheduler_ = {};
+  has_published_waiting_job_.reset();
   const absl::MutexLock lock(&mutex_);
   watch_updates_.clear();
+}
+
+absl::Status SchedulerDriver::ResignRole() {
+  DropRole();
+  return RunOperations(context_.etcd, {MakeDelete(kJobSchedulerKey), MakeDelete(kWaitingJobKey)},
+                       GetEtcdDeadline())
+      .status();
+}
+
+// Running jobs then give up their idle clones, as for a queued fork.
+absl::Status SchedulerDriver::PublishWaitingJob(bool has_waiting_job) {
+  if (std::exchange(has_published_waiting_job_, has_waiting_job) == has_waiting_job) {
+    return absl::OkStatus();
+  }
+  const etcd::Operation write =
+      has_waiting_job ? MakePut(kWaitingJobKey, "", role_lease_id_) : MakeDelete(kWaitingJobKey);
+  absl::Status status = RunOperations(context_.etcd, {write}, GetEtcdDeadline()).status();
+  if (!status.ok()) has_published_waiting_job_.reset();
+  return status;
 }
 
 // A transaction writes a record before its controller's key, which a snapshot has first.
@@ -117,9 +162,14 @@ absl::Status SchedulerDriver::ScheduleJobs() {
 
   if (scheduler_.HasJobs()) last_job_time_ = Clock::now();
   if (Clock::now() >= last_job_time_ + kIdleTimeout) {
-    DropRole();
     WakeScheduler();  // For a job that the watch has not shown yet.
-    return RunOperations(context_.etcd, {MakeDelete(kJobSchedulerKey)}, GetEtcdDeadline()).status();
+    return ResignRole();
+  }
+  if (Clock::now() >= last_peer_time_.load() + kIsolationTimeout) {
+    spdlog::warn(
+        "this host cannot reach other hosts, and leaves the scheduling of jobs to another");
+    next_candidacy_time_ = Clock::now() + kResignationDuration;
+    return ResignRole();
   }
   const auto start_thread = [this](const JobAction& action, const auto& run) {
     return TryStartThread(
@@ -129,9 +179,8 @@ absl::Status SchedulerDriver::ScheduleJobs() {
     standby_wake_time_ = Clock::now() + kStandbyWakeInterval;
     FF_RETURN_IF_ERROR(start_thread({}, [this] { return WakeStandbys(); }));
   }
-  if (Clock::now() < next_poll_time_ || !scheduler_.HasJobWithoutController()) {
-    return absl::OkStatus();
-  }
+  if (!scheduler_.HasJobWithoutController()) return PublishWaitingJob(/*has_waiting_job=*/false);
+  if (Clock::now() < next_poll_time_) return absl::OkStatus();
   const TimePoint start_time = Clock::now();
   FF_ASSIGN_OR_RETURN(PoolSnapshot pool, ReadPool());
   for (const JobAction& action : scheduler_.Poll(std::move(pool), Clock::now())) {
@@ -139,7 +188,7 @@ absl::Status SchedulerDriver::ScheduleJobs() {
   }
   // A large backlog takes at most a tenth of a core.
   next_poll_time_ = start_time + std::min<Duration>(10 * (Clock::now() - start_time), 500ms);
-  return absl::OkStatus();
+  return PublishWaitingJob(scheduler_.HasJobWaitingForRoom());
 }
 
 absl::StatusOr<PoolSnapshot> SchedulerDriver::ReadPool() const {
@@ -166,6 +215,7 @@ absl::Status SchedulerDriver::RunAction(const JobAction& action) const {
     return CallHost(context_, action.host_name, &Stub::StartController, reference, kCallTimeout)
         .status();
   }
+  if (action.kind == JobAction::kFailJob) return FailJob(context_, action);
   // Tasks do not need etcd, so a job whose daemon has only lost its lease continues.
   if (const auto host = context_.hosts.FindKnownHost(action.host_name, GetEtcdDeadline());
       host.ok()) {
@@ -188,7 +238,9 @@ absl::Status SchedulerDriver::RunAction(const JobAction& action) const {
   return KillJobFork(context_.etcd, job.record.summary(), proto::ForkRecord::ABANDONED);
 }
 
-absl::Status SchedulerDriver::WakeStandbys() const {
+absl::Status SchedulerDriver::WakeStandbys() {
+  FF_RETURN_IF_ERROR(CheckPeers(context_));
+  last_peer_time_ = Clock::now();
   FF_ASSIGN_OR_RETURN(auto hosts, context_.hosts.GetLiveHosts(GetEtcdDeadline()));
   std::ranges::sort(hosts, {}, [](const auto& record) { return HashStably(record.host().name()); });
   size_t standby_count = 0;

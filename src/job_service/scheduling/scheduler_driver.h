@@ -24,14 +24,17 @@ class SchedulerDriver {
   TimePoint RunStep();
   absl::Status UpdateRole();
   void DropRole();
+  absl::Status ResignRole();
+  absl::Status PublishWaitingJob(bool has_waiting_job);
   void ApplyWatchUpdate(const WatchUpdate& update);
   absl::Status ScheduleJobs();
   absl::StatusOr<PoolSnapshot> ReadPool() const;
   absl::Status RunAction(const JobAction& action) const;
-  absl::Status WakeStandbys() const;
+  absl::Status WakeStandbys();
 
   const HostContext& context_;
   std::atomic<TimePoint> candidacy_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> last_peer_time_ = TimePoint::min();  // When CheckPeers last succeeded.
 
   absl::Mutex mutex_;
   std::vector<WatchUpdate> watch_updates_ ABSL_GUARDED_BY(mutex_);
@@ -41,6 +44,8 @@ class SchedulerDriver {
   int64_t role_lease_id_ = 0;
   JobScheduler scheduler_;
   std::list<std::pair<JobAction, std::future<absl::Status>>> running_actions_;
+  std::optional<bool> has_published_waiting_job_;
+  TimePoint next_candidacy_time_;
   TimePoint last_job_time_;
   TimePoint next_poll_time_;
   TimePoint standby_wake_time_;

@@ -103,7 +103,9 @@ class TakeoverHistory {
       std::erase_if(controllers_, [&](const auto& item) { return item.host_index == host_index; });
     } else if (kind == 3 && !controllers_.empty()) {
       Controller& controller = controllers_[Draw(controllers_.size())];
-      ++controller.job->crash_count;
+      const auto cause = static_cast<proto::JobUpdate::RetryCause>(Draw(3));
+      if (cause == proto::JobUpdate::CRASH) ++controller.job->crash_count;
+      controller.update.set_retry_cause(cause);
       controller.update.clear_is_final();
       controller.update.set_requests_retry(true);
       controller.step = kFinish;

@@ -5,11 +5,14 @@
 #include <sys/stat.h>
 
 #include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "base/descriptor_limit.h"
 #include "base/fd_wait.h"
+#include "base/text_file.h"
 #include "client/framing.h"
 #include "client/job_states.h"
+#include "map/detached/directory_monitor.h"
 #include "map/detached/shared_paths.h"
 #include "map/detached/submitter_identity.h"
 #include "map/job/job_report.h"
@@ -117,13 +120,30 @@ std::optional<std::string> FindSubmitterPath(const proto::EarlierFile& file) {
   return is_shared ? std::optional(path.path()) : std::nullopt;
 }
 
+bool HasFailureReport(const proto::JobRecord& record) {
+  constexpr size_t kMaxReportBytes = size_t{64} << 10;
+  const std::optional<std::string> path = FindSubmitterPath(record.artifacts().earlier_report());
+  if (!path.has_value()) return false;
+  const auto status = ReadCurrentStatus(*path);
+  if (!status.ok() || !S_ISREG(status->stx_mode) || status->stx_size > kMaxReportBytes)
+    return false;
+  const auto report = nlohmann::json::parse(ReadTextFile(*path).value_or(""), /*cb=*/nullptr,
+                                            /*allow_exceptions=*/false);
+  return report.contains("state") && report.at("state") != "succeeded" &&
+         report.contains("job_id") && report.at("job_id") == record.summary().job_id();
+}
+
 // Returns whether `map` has deleted its staging directory without publishing the output. If it has
-// not reported its end, it can have published a copy whose identity the record lacks.
+// not reported its end, it can have published a copy whose identity the record lacks. An absent
+// output proves nothing by itself, since the next step of a pipeline can have moved it.
 bool HasDiscardedOutput(const proto::JobRecord& record) {
   const proto::EarlierFile& earlier = record.artifacts().earlier_output();
   const std::optional<std::string> path = FindSubmitterPath(earlier);
-  return path.has_value() &&
-         (record.has_submitter_ended() || ReadPathVersion(*path) == earlier.version());
+  if (!path.has_value()) return false;
+  if (record.has_submitter_ended()) return true;
+  return ReadPathVersion(*path) == earlier.version() &&
+         (!earlier.version().empty() || record.artifacts().is_discarding() ||
+          HasFailureReport(record));
 }
 
 // Returns the final state of an attached job. The pool has neither its options nor its storage
@@ -211,6 +231,26 @@ absl::Status CheckDirectories(const proto::ControllerOrder& order, MapOptions& o
   return absl::OkStatus();
 }
 
+absl::Status ProbeJobPaths(const proto::JobSpec& spec) {
+  for (const proto::JobPath& path : spec.paths()) {
+    FF_RETURN_IF_ERROR(ProbeFileSystem(GetJobDirectory(path)));
+    FF_RETURN_IF_ERROR(CheckJobPath(path));
+  }
+  return absl::OkStatus();
+}
+
+// An attached job has no spec.
+std::set<std::filesystem::path> ListJobDirectories(const proto::ControllerOrder& order) {
+  std::set<std::filesystem::path> directories;
+  for (const proto::JobPath& path : order.spec().paths()) directories.insert(GetJobDirectory(path));
+  const proto::JobArtifacts& artifacts = order.record().artifacts();
+  for (const proto::EarlierFile* file :
+       {&artifacts.earlier_output(), &artifacts.earlier_report()}) {
+    if (file->has_path()) directories.insert(GetJobDirectory(file->path()));
+  }
+  return directories;
+}
+
 absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
                                        const MapOptionParser& parse_options) {
   const proto::JobSpec& spec = order.spec();
@@ -229,9 +269,11 @@ absl::StatusOr<MapOptions> LoadOptions(const proto::ControllerOrder& order,
   // A task that named a file of this controller could not be replayed by the next.
   options.data_path = DataPath::kDirect;
   if (auto& timeout_ms = options.fork_attributes.queue_timeout_ms;
-      timeout_ms > 0 && order.record().summary().state() == JobSummary::QUEUED) {
+      order.record().summary().state() != JobSummary::QUEUED) {
+    timeout_ms = 0;  // It limits the wait for the job's first clone.
+  } else if (timeout_ms > 0) {
     const int64_t queued_ms =
-        (GetUnixMicroseconds() - order.record().summary().submitted_unix_us()) / 1000;
+        (GetUnixMicroseconds() - GetQueueStartUnixMicroseconds(order.record())) / 1000;
     timeout_ms = std::max<int64_t>(static_cast<int64_t>(timeout_ms) - queued_ms, 1);
   }
   return options;
@@ -256,6 +298,7 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   std::cerr << absl::StrFormat("flockfork: the controller of epoch %d runs on %s\n", record.epoch(),
                                record.controller_host_name());
   RaiseDescriptorLimit();
+  recorder.SetHostCheck([spec = order.spec()] { return ProbeJobPaths(spec); });
   const absl::StatusOr<int> exit_status = RunMapJob(options, AdminClient({admin_socket_path}), [&] {
     return AddStoreOutageRetry(RemoteParent::ForImage(admin_socket_path, record.image_id()),
                                StoreOutageRetry(options.fork_attributes.queue_timeout_ms * 1ms));
@@ -274,6 +317,7 @@ absl::StatusOr<int> RunPoolController(const std::string& admin_socket_path,
                  "only flockforkd can start this command"));
   FF_RETURN_IF_ERROR(AssumeSubmitterIdentity(order.record().process_credentials()));
   if (order.is_probe()) {
+    FF_RETURN_IF_ERROR(ProbeJobPaths(order.spec()));
     prctl(PR_SET_DUMPABLE, 1);
     FF_RETURN_IF_ERROR(SendFrame(STDIN_FILENO, proto::JobUpdate()));
     WaitForFdEvents(STDIN_FILENO, POLLIN, TimePoint::max());
@@ -284,6 +328,7 @@ absl::StatusOr<int> RunPoolController(const std::string& admin_socket_path,
   SetTemporaryNameTag(absl::StrCat(GetJobTag(order.record()), order.record().epoch(), "."));
   StartCleanupProcess();
   recorder->StartMonitor([] {});
+  StartDirectoryMonitor(ListJobDirectories(order), *recorder);
   if (!order.record().summary().is_detached()) return EndAttachedJob(order, *recorder);
   absl::StatusOr<MapOptions> options = LoadOptions(order, parse_options);
   if (!options.ok()) recorder->ExitForRetry(options.status());

@@ -87,6 +87,7 @@ class MapJob {
     ProgressDisplay display(client_);
     while (!state_.WaitUntil(&JobProgress::is_final, Clock::now() + kProgressInterval)
                 .value_or(true)) {
+      options_.recorder->SetWrittenTaskCount(state_.ReadValue(&JobProgress::written_task_count));
       display.ShowProgress(state_);
     }
   }

@@ -1,5 +1,6 @@
 #include "map/record/job_recorder.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -10,6 +11,7 @@
 #include "client/framing.h"
 #include "client/job_client.h"
 #include "job_files/job_file_client.h"
+#include "map/record/store_outage.h"
 #include "output/cleanup_process.h"
 #include "output/output_file.h"
 #include "output/output_path.h"
@@ -301,13 +303,31 @@ bool JobRecorder::MayReplaceReport(const std::string& path) {
 }
 
 void JobRecorder::RecordFailure(const absl::Status& error) {
-  if (IsDetached() && absl::IsUnavailable(error)) ExitForRetry(error);
+  if (IsDetached() && !has_recorded_failure_.exchange(true)) {
+    if (absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) || IsStoreQuotaError(error)) {
+      ExitForRetry(error);
+    }
+    // Any call can fail with any code on a broken mount.
+    if (const absl::Status status = absl::IsCancelled(error) ? absl::OkStatus() : check_host_();
+        !status.ok()) {
+      ExitForRetry(AddContext(status, error.message()));
+    }
+  }
   SetSubmitterLock({});
   StoreUpdate([&](JobUpdate& update) {
     update.set_state(proto::JobSummary::FAILED);
     if (!IsDetached()) update.mutable_artifacts()->set_is_discarding(true);
     update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
   });
+}
+
+void JobRecorder::RecordStall(const std::string& reason) {
+  SendUpdate([&](JobUpdate& update) { update.set_stall_reason(reason); });
+}
+
+void JobRecorder::SetWrittenTaskCount(uint64_t task_count) {
+  const absl::MutexLock lock(&mutex_);
+  if (IsDetached()) update_.set_written_task_count(task_count);
 }
 
 void JobRecorder::RecordTemporaryPath(const std::string& path) {
@@ -334,6 +354,10 @@ void JobRecorder::ExitForRetry(const absl::Status& error, bool has_live_submitte
   std::cerr << absl::StrCat("flockfork: ", error.message(), "\n");
   StoreUpdate([&](JobUpdate& update) {
     update.set_requests_retry(true);
+    // No later time helps here. The error can have passed through a worker, which keeps its text.
+    if (absl::StrContains(error.message(), "another file on this host")) {
+      update.set_retry_cause(JobUpdate::MISMATCH);
+    }
     update.set_has_live_submitter(has_live_submitter);
     update.set_failure_reason(std::string(error.message().substr(0, kMaxLogTailBytes)));
   });

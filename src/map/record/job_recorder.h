@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/synchronization/mutex.h>
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -67,12 +68,18 @@ class JobRecorder {
   // False if the pool has ended this attached job, or if another process has written its report.
   bool MayReplaceReport(const std::string& path);
   // Must precede the cleanup after `error`. A detached controller exits without one if another
-  // host can continue the job.
+  // host or a later attempt can continue the job: by the error's code, or by the host check.
   void RecordFailure(const absl::Status& error);
+  // `check` returns an error if this host has lost the job's files. Call it before the job starts.
+  void SetHostCheck(std::function<absl::Status()> check) { check_host_ = std::move(check); }
+  // An empty `reason` says that the job's file systems answer again.
+  void RecordStall(const std::string& reason);
+  // The next update has it, which tells the pool whether a retry has made progress.
+  void SetWrittenTaskCount(uint64_t task_count);
 
   void RecordProgress(const std::string& fork_id, bool has_clones);
   void RecordUsage(uint64_t read_count, uint64_t cpu_us);
-  // Makes the daemon start the job on another host, if it has attempts left.
+  // Makes the daemon start the job on another host, within the limits of job_rules.h.
   [[noreturn]] void ExitForRetry(const absl::Status& error, bool has_live_submitter = false);
   // `message` is the summary, or the cause of the failure.
   void FinishJob(proto::JobSummary::State state, const std::string& message);
@@ -97,6 +104,8 @@ class JobRecorder {
   const proto::JobSummary summary_;
   const uint64_t epoch_ = 0;
   const std::string file_token_;
+  std::function<absl::Status()> check_host_ = absl::OkStatus;
+  std::atomic<bool> has_recorded_failure_ = false;
 
   mutable absl::Mutex mutex_;
   ConditionVariable changed_;

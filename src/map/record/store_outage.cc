@@ -34,6 +34,11 @@ class RetryingParent final : public JobParent {
 
 }  // namespace
 
+bool IsStoreQuotaError(const absl::Status& error) {
+  return absl::IsResourceExhausted(error) &&
+         absl::StrContains(error.message(), "records in etcd take");
+}
+
 // The error of a fork passes through the program, which keeps only its text.
 bool StoreOutageRetry::WaitForRetry(const absl::Status& error, bool is_first) const {
   if (!absl::StrContains(error.message(), "etcd is unavailable") || Clock::now() >= deadline_) {

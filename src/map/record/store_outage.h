@@ -7,6 +7,9 @@
 
 namespace flockfork {
 
+// Whether a fork has failed because etcd's records take half of its quota.
+bool IsStoreQuotaError(const absl::Status& error);
+
 // Makes a job wait while etcd has no quorum. Thread-safe.
 class StoreOutageRetry {
  public:

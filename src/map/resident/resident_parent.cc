@@ -10,6 +10,7 @@
 #include "client/parent_limits.h"
 #include "client/parent_listener.h"
 #include "map/parent/suspended_program.h"
+#include "map/record/store_outage.h"
 #include "map/resident/captured_files.h"
 #include "map/resident/loaded_files.h"
 #include "map/stop_signals.h"
@@ -49,10 +50,9 @@ absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(SuspendedProgr
 }
 
 absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_id,
-                          SuspendedProgram& suspended, StoredParent& stored,
-                          const std::stop_token& stop_token) {
+                          SuspendedProgram& suspended, proto::ProgramDescription program,
+                          StoredParent& stored, const std::stop_token& stop_token) {
   constexpr size_t kMaxCommandBytes = 2048;  // The janitor reads each record every few seconds.
-  FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, DescribeResidentProgram(suspended));
   program.set_capture_time_ns(absl::GetCurrentTimeNanos());
   program.set_capture_boot_id(GetBootId());
   const auto data_paths = ListDataPaths(options.command, program.working_directory());
@@ -141,8 +141,9 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
   absl::Status DetachProgram(const std::stop_token& stop_token) {
     StoredParent stored(options_.admin_socket_path);
-    FF_RETURN_IF_ERROR(
-        StoreProgram(options_, listener_.GetParentId(), *program_, stored, stop_token));
+    FF_ASSIGN_OR_RETURN(const auto description, DescribeResidentProgram(*program_));
+    FF_RETURN_IF_ERROR(StoreProgram(options_, listener_.GetParentId(), *program_, description,
+                                    stored, stop_token));
     is_stored_ = true;
     return absl::CancelledError("the resident parent has been detached");
   }
@@ -216,7 +217,7 @@ absl::Status ServeResidentParent(const ResidentParentOptions& options,
 }
 
 absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
-    const ResidentParentOptions& options, const CommandExecutor& execute) {
+    const ResidentParentOptions& options, const CommandExecutor& execute, Duration queue_timeout) {
   FF_ASSIGN_OR_RETURN(ExpandedCommand command,
                       ExpandResidentCommand(options.command, options.profile_options));
   const auto program =
@@ -225,8 +226,14 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
   RemoveCredentialVariables();
   FF_RETURN_IF_ERROR(program->StartProgram(execute));
   auto parent = std::make_shared<RemoteParent>(options.admin_socket_path, options.name);
-  const absl::Status status = StoreProgram(options, /*parent_id=*/0, *program,
-                                           parent->GetStoredParent(), /*stop_token=*/{});
+  const absl::StatusOr<proto::ProgramDescription> description = DescribeResidentProgram(*program);
+  const auto store_program = [&] {
+    return StoreProgram(options, /*parent_id=*/0, *program, *description, parent->GetStoredParent(),
+                        /*stop_token=*/{});
+  };
+  const absl::Status status = description.ok()
+                                  ? StoreOutageRetry(queue_timeout).RunCall(store_program)
+                                  : description.status();
   program->KillProgram();
   FF_RETURN_IF_ERROR(status);
   return parent;

@@ -27,8 +27,8 @@ absl::Status ServeResidentParent(const ResidentParentOptions& options,
 
 // Runs the program to its fork point, stores its image on two hosts, and ends the program. The
 // image has no name if options.name is empty. The calling process must have one thread, and must
-// have called StartCleanupProcess.
+// have called StartCleanupProcess. `queue_timeout` is as for StoreOutageRetry.
 absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
-    const ResidentParentOptions& options, const CommandExecutor& execute);
+    const ResidentParentOptions& options, const CommandExecutor& execute, Duration queue_timeout);
 
 }  // namespace flockfork

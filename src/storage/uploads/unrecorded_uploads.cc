@@ -18,8 +18,9 @@ std::string GetChildText(const tinyxml2::XMLElement& element, const char* name) 
 // MinIO lists uploads only by their whole key.
 absl::Status AbortEmptyUploads(const std::string& url, const StorageAccess& access) {
   const std::string key = url.substr(url.find('/', std::size("s3://")) + 1);
-  FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeS3Request("GET", url, access.credentials,
-                                                               {{"uploads", ""}, {"prefix", key}}));
+  FF_ASSIGN_OR_RETURN(HttpRequest request, MakeS3Request("GET", url, access.credentials,
+                                                         {{"uploads", ""}, {"prefix", key}}));
+  request.is_first_contact = true;  // Each retry of a job whose server is down comes here.
   FF_ASSIGN_OR_RETURN(const HttpResponse response,
                       SendS3Request(request, RequireXmlRoot("ListMultipartUploadsResult"), access));
   FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));

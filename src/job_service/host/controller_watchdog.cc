@@ -1,0 +1,99 @@
+#include "job_service/host/controller_watchdog.h"
+
+#include "base/random.h"
+#include "base/sleep.h"
+#include "base/thread_start.h"
+#include "job_service/records/host_call.h"
+#include "job_service/records/peer_check.h"
+#include "job_service/scheduling/job_scheduler.h"
+#include "store/fork_store.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+// Both limits outlast the lease of a host that is down. The count excludes a pause of this host.
+constexpr Duration kPartitionTimeout = 8s;
+constexpr int kMinFailedProbeCount = 2;
+
+}  // namespace
+
+ControllerWatchdog::ControllerWatchdog(const HostContext& context, proto::JobRecord record)
+    : context_(context), record_(std::move(record)) {
+  const absl::Status status = TryStartThread(
+      [this] { thread_ = std::jthread(std::bind_front(&ControllerWatchdog::RunProbes, this)); });
+  const absl::MutexLock lock(&mutex_);
+  error_.Update(status);
+}
+
+absl::Status ControllerWatchdog::CheckController(const proto::JobUpdate& update) {
+  const absl::MutexLock lock(&mutex_);
+  fork_id_ = update.fork_id();
+  stall_reason_ = update.stall_reason();
+  return error_;
+}
+
+void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
+  absl::Status error;
+  TimePoint first_failure_time;
+  for (int failure_count = 0; error.ok() && SleepUnlessStopped(kProbeInterval, stop_token);) {
+    if (failure_count == 0) first_failure_time = Clock::now();
+    const absl::Status status = CheckNetwork();
+    failure_count = status.ok() ? 0 : failure_count + 1;
+    const bool is_partitioned = failure_count >= kMinFailedProbeCount &&
+                                Clock::now() >= first_failure_time + kPartitionTimeout;
+    error = is_partitioned ? status : CheckStall(stop_token);
+  }
+  const absl::MutexLock lock(&mutex_);
+  error_.Update(error);
+}
+
+// The pool replaces a launching host that has lost its lease, but not one that only this host's
+// peers and clones cannot reach.
+absl::Status ControllerWatchdog::CheckNetwork() {
+  if (record_.has_ending_state() || !context_.registry.HasLease()) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(CheckPeers(context_));
+  absl::ReleasableMutexLock lock(&mutex_);
+  const std::string fork_id = fork_id_;
+  lock.Release();
+  if (!fork_id.empty() && fork_id != launched_fork_id_) {
+    const auto fork =
+        ForkStore(context_.etcd).ReadMember(fork_id, /*member_id=*/0, GetEtcdDeadline());
+    if (!fork.ok()) return absl::OkStatus();
+    launched_fork_id_ = fork_id;
+    launch_host_ = fork->record.parent_host();
+  }
+  const auto host = context_.hosts.FindLiveHost(launch_host_.name(), GetEtcdDeadline());
+  if (!host.ok() || host->incarnation() != launch_host_.incarnation()) return absl::OkStatus();
+  return AddContext(PingHost(context_, *host), "no answer from the host that launched the image");
+}
+
+std::string ControllerWatchdog::GetStallReason() {
+  const absl::MutexLock lock(&mutex_);
+  return stall_reason_;
+}
+
+// While the file server itself hangs, the controller waits for it and keeps its work.
+absl::Status ControllerWatchdog::CheckStall(const std::stop_token& stop_token) {
+  const std::string reason = GetStallReason();
+  if (reason.empty()) return absl::OkStatus();
+  if (record_.has_ending_state()) return absl::UnavailableError(reason);  // `kill` must return.
+  const auto live_hosts = context_.hosts.GetLiveHosts(GetEtcdDeadline());
+  if (!live_hosts.ok()) return absl::OkStatus();
+  std::vector<const proto::HostRecord*> hosts = FilterUsableHosts(record_, *live_hosts);
+  std::erase_if(hosts, [this](const proto::HostRecord* record) {
+    return record->host().name() == context_.GetHostName();
+  });
+  if (hosts.empty()) return absl::OkStatus();
+  const proto::HostReference& host = hosts[GenerateRandom<uint32_t>() % hosts.size()]->host();
+  const auto reply =
+      CallHost(context_, host, &proto::JobHosts::Stub::ProbeDirectories,
+               MakeJobReference(record_.summary().job_id()), 2 * kDirectoryProbeTimeout);
+  // The server can have returned during the probe.
+  if (!reply.ok() || !SleepUnlessStopped(kProbeInterval, stop_token) || GetStallReason().empty()) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(absl::StrCat(reason, ", but answers on ", host.name()));
+}
+
+}  // namespace flockfork

@@ -1,0 +1,49 @@
+#include "map/detached/directory_monitor.h"
+
+#include <sys/vfs.h>
+
+#include <future>
+#include <thread>
+
+#include "storage/shared_path.h"
+
+namespace flockfork {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+// Counted, and not read from a clock, so that a pause of this process is no stall.
+constexpr int kStallSeconds = 10;
+
+void WaitForAnswer(const std::filesystem::path& directory, JobRecorder& recorder) {
+  const std::future<absl::Status> answer =
+      std::async(std::launch::async, ProbeFileSystem, directory);
+  int seconds = 0;
+  while (answer.wait_for(1s) != std::future_status::ready) {
+    if (++seconds != kStallSeconds) continue;
+    recorder.RecordStall(absl::StrFormat("the file system of %s has not answered for %d s",
+                                         directory.native(), kStallSeconds));
+  }
+  if (seconds >= kStallSeconds) recorder.RecordStall("");
+}
+
+}  // namespace
+
+absl::Status ProbeFileSystem(const std::filesystem::path& directory) {
+  struct statfs status {};
+  if (TEMP_FAILURE_RETRY(statfs(directory.c_str(), &status)) == 0 || errno == ENOSYS) {
+    return absl::OkStatus();
+  }
+  const int error_number = errno;
+  return MakeFileError(error_number, "cannot reach " + directory.native());
+}
+
+void StartDirectoryMonitor(std::set<std::filesystem::path> directories, JobRecorder& recorder) {
+  std::thread([directories = std::move(directories), &recorder] {
+    while (true) {
+      std::this_thread::sleep_for(kProbeInterval);
+      for (const std::filesystem::path& directory : directories) WaitForAnswer(directory, recorder);
+    }
+  }).detach();
+}
+
+}  // namespace flockfork
