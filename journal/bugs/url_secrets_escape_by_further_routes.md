@@ -21,6 +21,9 @@ no file or directory is refused as one. The proxy and endpoint variables showed 
 
 **Limit.** An unencoded password that starts with digits and a slash, or has an `@` before a slash, gives a valid URL of another host, and is shown as that.
 
-**Cost.** A listed command ends at the first `?` or `#` after a URL. A file or job key of the form `NAME?PARAMETER=` is listed without that query.
+**Cost.** A listed command ends at the first `?` or `#` after a URL. A job key of the form `NAME?PARAMETER=` or `USER:PASSWORD@DOMAIN/` is listed with a hash.
+
+**The fix caused a bug,** which a tester (a model) found: the key `S1:L001@run42/align` and the file `x?a=b.fq` were listed in redacted form. A host without a scheme now needs a dot or a
+port, and a usable path stays as it is. `test_names_that_only_resemble_urls_are_listed_as_given` failed before that.
 
 **Tests.** `tests/storage/test_url_secrets.py` and `RedactionRemovesEverySecret`. The latter no longer expects `/a?b://c@d` unchanged, since a script can have a `?` before a URL.

@@ -25,14 +25,20 @@ size_t FindNextAuthority(const std::string& text, size_t start) {
   return offset == kAbsent ? kAbsent : offset + kSchemeSuffix.size();
 }
 
+// A name such as sample:lane@run/step has no domain, address or port.
+bool StartsWithPasswordAndHost(const std::string& text) {
+  const size_t colon = text.find_first_of(":/");
+  if (colon == kAbsent || text[colon] != ':') return false;
+  const size_t at_sign = text.find('@', colon);
+  const size_t slash = text.find('/', at_sign);
+  return slash != kAbsent && (text[colon + 1] == '/' || text.find_first_of(".:", at_sign) < slash);
+}
+
 size_t FindFirstAuthority(const std::string& text) {
   const size_t start = FindNextAuthority(text, 0);
   if (std::ranges::any_of(text, absl::ascii_isspace)) return start;
   if (FindQueryParameter(text, 0) < start) return 0;
-  const size_t colon = text.find_first_of(":/");
-  const bool has_password = start == kAbsent && colon != kAbsent && text[colon] == ':' &&
-                            text.find('/', text.find('@', colon)) != kAbsent;
-  return has_password ? 0 : start;
+  return start == kAbsent && StartsWithPasswordAndHost(text) ? 0 : start;
 }
 
 // Returns the offset that follows the user and the password of the authority at `start`.

@@ -37,10 +37,10 @@ proto::JobSummary DescribeNewJob(const MapArguments& arguments) {
   summary.set_job_key(RedactJobKey(arguments.job_key));
   for (const std::string& input_value : arguments.options.input_values) {
     std::vector<std::string> lanes = SplitLanePaths(input_value);
-    std::ranges::transform(lanes, lanes.begin(), RedactUrl);
+    std::ranges::transform(lanes, lanes.begin(), RedactInputName);
     summary.add_inputs(absl::StrJoin(lanes, ",").substr(0, kMaxRecordedInputBytes));
   }
-  summary.set_output(RedactUrl(arguments.options.output_path).substr(0, PATH_MAX));
+  summary.set_output(RedactOutputName(arguments.options.output_path).substr(0, PATH_MAX));
   std::error_code error;
   summary.set_working_directory(std::filesystem::current_path(error));
   std::vector<std::string> words = arguments.program.command;

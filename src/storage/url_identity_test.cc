@@ -42,7 +42,7 @@ TEST(UrlIdentityTest, RedactionRemovesEverySecret) {
     EXPECT_EQ(RedactUrl("s3://" + user + "bucket/a?b#c"), "s3://bucket/a?b#c") << user;
   }
   for (const char* name :
-       {"s3://bucket/a:b@c", "http://[::1]:80/a@b", "/a:b@c/d?", "a@b/c", "a:b@c"}) {
+       {"s3://bucket/a:b@c", "http://[::1]:80/a@b", "/a:b@c/d?", "a@b/c", "a:b@c/d.e"}) {
     EXPECT_EQ(RedactUrl(name), name);
   }
   EXPECT_EQ(RedactUrl("echo $? http://a/b http://c:d@e/f?g h"), "echo $? http://a/b http://e/f");

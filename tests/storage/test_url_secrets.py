@@ -139,6 +139,14 @@ def test_secrets_of_job_keys_appear_nowhere(secret_site):
     assert secret_site.run_cases(forms, run_case) == forms
 
 
+def test_names_that_only_resemble_urls_are_listed_as_given(secret_site):
+    (secret_site.directory / "in?a=b.fa").write_bytes(READS)
+    options = {"--input": "in?a=b.fa", "--output": "out?a=b.fa", "--job-key": "S1:L001@run42/align"}
+    assert secret_site.run_map(options | {"--detach": ""})[0] == 0
+    (row,) = secret_site.pool.read_json("jobs")
+    assert [*row["inputs"], row["output"], row["job_key"]] == list(options.values())
+
+
 def test_secrets_of_variables_appear_nowhere(secret_site):
     schemes = {"http_proxy": "http", "all_proxy": "http", "ALL_PROXY": "https"}
     schemes |= {"https_proxy": "https", "HTTPS_PROXY": "https"}

@@ -79,6 +79,14 @@ std::vector<std::string> ListLanePaths(const MapOptions& options) {
   return lane_paths;
 }
 
+std::string RedactInputName(const std::string& name) {
+  return IsUrl(name) || IsMistypedUrl(name, name) ? RedactUrl(name) : name;
+}
+
+std::string RedactOutputName(const std::string& name) {
+  return IsUrl(name) || IsMistypedOutputUrl(name) ? RedactUrl(name) : name;
+}
+
 std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
   std::vector<std::string> paths = ListReplacedPaths(options.output_path);
   std::ranges::move(ListReplacedPaths(options.report_path), std::back_inserter(paths));

@@ -14,6 +14,10 @@ std::vector<std::string> ListLanePaths(const MapOptions& options);
 // for "-".
 std::vector<std::string> ListWrittenPaths(const MapOptions& options);
 
+// These redact a URL, also a mistyped one, and return a usable path as it is.
+std::string RedactInputName(const std::string& name);
+std::string RedactOutputName(const std::string& name);
+
 // Returns the value for options.credentials.
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options);
 
