@@ -1,11 +1,12 @@
-# Restart fails on image without backing file
+# A clone could not restart on a host that had a later fork's image
 
 Found by a tester (a model), area `memory`.
 
-**Symptom.** A repeat fork takes over the backing file of a host's idle image. If the rest of that image, such as shared memory, is 15/16 of it, the host later reopens it without a file, and cannot run a restarted clone of the earlier fork.
+**Symptom.** A parent with mostly shared memory and an open file forked twice. A restarted clone of the first fork failed with "mmap of the image failed".
 
-**Cause.** By reading, in `paging/cache/image_cache.cc`.
+**Cause.** The second image had taken over the first one's backing file. The host reopened the first all the same, because 15/16 of its pages were outside that file.
 
-**Open.** No fix has been attempted.
+**Fix.** An image that needs a file and has none is replaced, not reopened.
 
-**Test.** `tests/known_bugs/processes/restart_fails_on_image_without_backing_file.sh`, an expected failure.
+**Test.** `ImageCacheTest.GenerationWhoseFileALaterOneHasTakenCanBeReopened`, which failed on the old code. Its first version passed there: without a page of an open
+file, the second fork removes the first image.

@@ -22,7 +22,6 @@
 #include "restore/files/library_restore.h"
 #include "restore/foreign_vdso.h"
 #include "restore/memory_restore.h"
-#include "restore/process_id.h"
 #include "restore/process_restore.h"
 #include "restore/served_file_system.h"
 #include "restore/thread_restore.h"
@@ -114,7 +113,7 @@ absl::Status CloneProcess::State::RestoreDescriptors(const RestoreRequest& reque
 absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
     const RestoreRequest& request) {
   proto::Descriptor descriptor = request.descriptor;
-  FF_RETURN_IF_ERROR(AssignProcessId(descriptor));
+  FF_RETURN_IF_ERROR(AssignProcessId(descriptor, request.process_id_index));
   FF_ASSIGN_OR_RETURN(const auto foreign_vdso, ForeignVdso::AdaptDescriptor(descriptor));
   FF_ASSIGN_OR_RETURN(Restorer restorer,
                       StartRestorer(descriptor, request.cgroup_fd, request.deadline));

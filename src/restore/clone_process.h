@@ -15,6 +15,7 @@
 #include "memory/page_source.h"
 #include "proto/descriptor.pb.h"
 #include "restore/confinement/clone_namespace.h"
+#include "restore/process_id.h"
 
 namespace flockfork {
 
@@ -43,6 +44,7 @@ struct RestoreRequest {
   int cgroup_fd = -1;
   // By default, the process has the mounts of its host.
   std::shared_ptr<ProcessView> view = std::make_shared<ProcessView>("");
+  ProcessIdIndex process_id_index;
 };
 
 // One attempt of a clone, in its own PID, time and mount namespaces. The methods may be called

@@ -1,6 +1,7 @@
 // Failures of a restore. tests/state covers restores that succeed. These tests need root.
 #include "restore/clone_process.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -84,6 +85,33 @@ TEST(ProcessIdTest, DiffersFromThatOfTheCaptureChildsParent) {
   descriptor.set_parent_pid(100);
   descriptor.add_threads()->set_tid(101);
   EXPECT_EQ(FindUnusedPid(descriptor, 100), 102);
+}
+
+constexpr pid_t kParentPid = 100;
+
+pid_t GetAssignedPid(const ProcessIdIndex& index) {
+  proto::Descriptor descriptor = MakeTestDescriptor();
+  descriptor.set_parent_pid(kParentPid);
+  FF_CHECK(AssignProcessId(descriptor, index).ok());
+  return descriptor.threads(0).tid();
+}
+
+// With random IDs below 32,768, about a thousand of these would collide.
+TEST(ProcessIdTest, ProcessesOfAForkHaveDistinctIds) {
+  absl::flat_hash_set<pid_t> pids;
+  for (uint64_t clone_index = 500; clone_index < 500 + 256; ++clone_index) {
+    for (uint32_t process_index = 0; process_index < 32; ++process_index) {
+      pids.insert(GetAssignedPid({clone_index, process_index}));
+    }
+  }
+  EXPECT_EQ(pids.size(), 256 * 32);
+}
+
+TEST(ProcessIdTest, NoIndexGivesAReservedId) {
+  for (uint64_t clone_index = 0; clone_index <= kParentPid; ++clone_index) {
+    const pid_t pid = GetAssignedPid({clone_index});
+    EXPECT_TRUE(pid > 1 && pid != kParentPid) << pid;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
+
 #include "base/random.h"
 #include "base/text_file.h"
 #include "system/procfs.h"
@@ -11,6 +13,24 @@
 namespace flockfork {
 
 namespace {
+
+constexpr pid_t kMinPid = 2;
+constexpr pid_t kIndexedPidCount = 1 << 15;  // The kernel's lowest default for kernel.pid_max.
+
+absl::StatusOr<pid_t> ReadPidLimit() {
+  FF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile("/proc/sys/kernel/pid_max"));
+  return static_cast<pid_t>(ParseNumber(text));
+}
+
+// The reversed bits of process_index spread any number of processes evenly, and the other clones
+// fill the gaps between them.
+pid_t ComputeLowBits(ProcessIdIndex index) {
+  uint64_t sum = index.clone_index;
+  for (uint64_t step = kIndexedPidCount / 2; step > 0; step /= 2, index.process_index /= 2) {
+    sum += step * (index.process_index % 2);
+  }
+  return static_cast<pid_t>(sum % kIndexedPidCount);
+}
 
 // Replaces `old_prefix` in the paths that the guest has opened, if it ends at a path component.
 void RenamePaths(const std::string& old_prefix, const std::string& new_prefix,
@@ -33,17 +53,19 @@ pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid) {
 }
 
 absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor) {
-  constexpr pid_t kMinPid = 2;
-  FF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile("/proc/sys/kernel/pid_max"));
-  const auto pid_limit = static_cast<pid_t>(ParseNumber(text));
+  FF_ASSIGN_OR_RETURN(const pid_t pid_limit, ReadPidLimit());
   const auto offset = static_cast<pid_t>(GenerateRandom<uint64_t>() % (pid_limit - kMinPid));
   const pid_t pid = FindUnusedPid(descriptor, kMinPid + offset);
   return pid < pid_limit ? pid : FindUnusedPid(descriptor, kMinPid);
 }
 
-absl::Status AssignProcessId(proto::Descriptor& descriptor) {
+absl::Status AssignProcessId(proto::Descriptor& descriptor, const ProcessIdIndex& index) {
   if (descriptor.parent_pid() == 0) return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(const pid_t new_pid, GenerateUnusedPid(descriptor));
+  FF_ASSIGN_OR_RETURN(const pid_t random_pid, GenerateUnusedPid(descriptor));
+  FF_ASSIGN_OR_RETURN(const pid_t pid_limit, ReadPidLimit());
+  pid_t new_pid = random_pid / kIndexedPidCount * kIndexedPidCount + ComputeLowBits(index);
+  if (new_pid >= pid_limit) new_pid -= kIndexedPidCount;
+  if (FindUnusedPid(descriptor, std::max(new_pid, kMinPid)) != new_pid) new_pid = random_pid;
   const std::string directory = absl::StrCat("/proc/", new_pid);
   for (const pid_t old_pid : {descriptor.threads(0).tid(), descriptor.parent_pid()}) {
     RenamePaths(absl::StrCat("/proc/", old_pid), directory, descriptor);

@@ -55,8 +55,12 @@ absl::StatusOr<std::shared_ptr<CloneAttempt>> CloneAttempt::Create(const Cluster
 }
 
 absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image,
-                                          const std::string& resume_pages, TimePoint deadline) {
+                                          const proto::RestoreCloneRequest& request,
+                                          TimePoint deadline) {
   image_ = image;
+  // Unlike absl::Hash, std::hash is equal on all hosts. Each epoch numbers its reservations anew.
+  clone_index_ = std::hash<std::string>()(absl::StrCat(fork_id_, "/", request.header().epoch())) +
+                 request.reservation_id();
   if (context_.cgroups != nullptr) {
     FF_ASSIGN_OR_RETURN(cgroup_,
                         context_.cgroups->CreateCloneCgroup(fork_id_, image->spec.owner_uid(),
@@ -83,8 +87,9 @@ absl::Status CloneAttempt::RestoreProcess(std::shared_ptr<const ForkImage> image
        .deadline = deadline,
        .cgroup = cgroup_.get(),
        .socket_path = context_.config.GetGuestSocketPath(),
-       .on_paging_failure = on_paging_failure},
-      resume_pages);
+       .on_paging_failure = on_paging_failure,
+       .process_id_index = {clone_index_}},
+      request.resume_pages());
 }
 
 void CloneAttempt::AssignMember(std::shared_ptr<LocalMember> member) {
@@ -140,7 +145,8 @@ absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::RestoreTaskProcess(in
                .cgroup = cgroup_.get(),
                .socket_path = context_.config.GetGuestSocketPath(),
                .on_paging_failure = on_paging_failure,
-               .has_private_writes = (file_flags & task_files::kPrivateWrites) != 0}));
+               .has_private_writes = (file_flags & task_files::kPrivateWrites) != 0,
+               .process_id_index = {clone_index_, ++last_process_index_}}));
   return task_process;
 }
 

@@ -36,7 +36,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
 
   // See RestoredProcess::RestoreImage.
   absl::Status RestoreProcess(std::shared_ptr<const ForkImage> image,
-                              const std::string& resume_pages, TimePoint deadline);
+                              const proto::RestoreCloneRequest& request, TimePoint deadline);
   void AssignMember(std::shared_ptr<LocalMember> member);
   // Lets the clone return from ff_fork as its member. WaitAndRecordExit reports a failure.
   void ReleaseProcess();
@@ -108,6 +108,8 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   const std::unique_ptr<CloneLog> log_;
   UniqueFd stdout_pipe_;  // The read end, if standard output is the result.
   int64_t started_unix_us_ = 0;
+  uint64_t clone_index_ = 0;  // As in ProcessIdIndex.
+  std::atomic<uint32_t> last_process_index_ = 0;
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   TaskProcessSet task_processes_;

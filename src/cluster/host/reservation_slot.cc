@@ -113,8 +113,7 @@ absl::Status ReservationSlot::RestoreAttempt(CloneAttempt& attempt,
   FF_RETURN_IF_ERROR(image_.OpenImage(request.generation(), request.group()));
   FF_RETURN_IF_ERROR(allocation_.ChargeOpenImage(*image_.GetImage()->generation));
   FF_RETURN_IF_ERROR(
-      AddContext(attempt.RestoreProcess(image_.GetImage(), request.resume_pages(), deadline),
-                 "restore failed"));
+      AddContext(attempt.RestoreProcess(image_.GetImage(), request, deadline), "restore failed"));
   const absl::MutexLock lock(&mutex_);
   if (!reservation_ || reservation_->attempt.get() != &attempt) {
     return absl::AbortedError("the reservation was cancelled");

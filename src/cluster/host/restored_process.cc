@@ -151,6 +151,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
       .stdin_fd = stdin_fd,
       .cgroup_fd = cgroup_fd,
       .view = view_,
+      .process_id_index = options.process_id_index,
   }));
   FF_ASSIGN_OR_RETURN(const std::vector<ino_t> namespaces, ListPidNamespaces(process_->GetPid()));
   // After an exit, the PID can name another process.

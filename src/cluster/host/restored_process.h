@@ -34,6 +34,7 @@ class RestoredProcess {
     // Precedes the kill for a page or a served file that cannot be read. Must not block.
     std::function<void(absl::Status)> on_paging_failure;
     bool has_private_writes = false;  // As in ViewPolicy.
+    ProcessIdIndex process_id_index;
   };
 
   // Creates the namespaces, which do not depend on the image.

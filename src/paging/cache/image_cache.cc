@@ -103,6 +103,9 @@ absl::StatusOr<ImageCache::OpenedImage> ImageCache::OpenImage(const GenerationCo
 }
 
 bool ImageCache::CanReopenImage(const Entry& entry, const proto::ImageLayout& layout) {
+  // A later image can have taken over the file, which processes must map.
+  if (entry.file == nullptr && entry.image->GetMappedExtents().GetPages().GetSize() > 0)
+    return false;
   const auto [present_count, data_count] = CountMemoryPages(*entry.image);
   return (entry.IsOpen() || entry.image->IsFileWritable() ||
           IsNearlyAll(present_count, data_count)) &&

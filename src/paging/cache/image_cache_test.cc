@@ -7,6 +7,7 @@
 #include <deque>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "base/test_support.h"
 #include "paging/testing/test_host.h"
@@ -28,6 +29,7 @@ class ImageCacheTest : public testing::Test {
   // Forks a copy of `parent_`, with a delta against the previous call.
   std::unique_ptr<TestFork> ForkParent(uid_t owner_uid = 0) {
     GenerationConfig config{.owner_uid = owner_uid};
+    config.mappable_ranges = mappable_ranges_;
     if (base_ != nullptr) {
       proto::ImageDelta::Base& delta = *config.delta.add_bases();
       delta.set_generation_id(base_secret_.id.data(), base_secret_.id.size());
@@ -70,6 +72,7 @@ class ImageCacheTest : public testing::Test {
   TestImage parent_{kPageCount};
   std::shared_ptr<TestImage> base_;
   GenerationSecret base_secret_;
+  std::vector<AddressRange> mappable_ranges_;  // By default, all memory.
 };
 
 TEST_F(ImageCacheTest, UnchangedParentStartsOnHugePagesWithoutAFault) {
@@ -188,6 +191,34 @@ TEST_F(ImageCacheTest, ReopenedGenerationHasItsPages) {
   fork.GetSession().SetPaused(true);
   AttachVerifier(fork);
   EXPECT_EQ(RunVerifier(fork), 0);
+}
+
+TEST_F(ImageCacheTest, GenerationWhoseFileALaterOneHasTakenCanBeReopened) {
+  // The file has only the first 2 MiB, so the image is nearly complete without it.
+  parent_ = TestImage(20 * kPagesPerHugePage + 1);
+  parent_.AddFileExtent(1);  // Keeps the image in the cache after the second fork.
+  mappable_ranges_ = {{kTestImageAddress, kHugePageSize}};
+  proto::MemoryExtent& copied_extent = *parent_.GetLayout().add_memory_extents();
+  copied_extent.set_address(kTestImageAddress + kHugePageSize);
+  copied_extent.set_first_page(kPagesPerHugePage);
+  copied_extent.set_page_count(19 * kPagesPerHugePage);
+  parent_.GetLayout().mutable_memory_extents(0)->set_page_count(kPagesPerHugePage);
+  {
+    const auto fork = ForkParent();
+    std::vector<std::byte> bytes(base_->GetAllPages().page_count * kPageSize);
+    std::jthread reader([&] { EXPECT_OK(fork->GetGeneration().ReadPages(0, bytes)); });
+    fork->GetSession().SendPages(base_->GetAllPages());
+  }
+  const std::shared_ptr<TestImage> first_image = base_;
+  GenerationConfig config{.secret = base_secret_};
+  config.mappable_ranges = mappable_ranges_;
+  for (PageIndex page = kPagesPerHugePage; page < 20 * kPagesPerHugePage; ++page) ChangePage(page);
+  const auto second_fork = ForkParent();
+  TestFork first_fork(host_, first_image, std::move(config));
+  const PageRange memory_pages{0, 20 * kPagesPerHugePage};
+  first_fork.AttachClone([&] { FF_CHECK(first_image->Matches(GetTestPage(0), memory_pages)); });
+  first_fork.GetSession().SendPages(memory_pages);
+  EXPECT_EQ(RunVerifier(first_fork), 0);
 }
 
 TEST_F(ImageCacheTest, MemoryPressureEvictsOnlyIdleImages) {

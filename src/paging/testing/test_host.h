@@ -45,7 +45,7 @@ class TestFork {
     }
     secret_ = config.secret;
     config.layout = image->GetLayout();
-    config.mappable_ranges = {{0, kUserAddressLimit}};
+    if (config.mappable_ranges.empty()) config.mappable_ranges = {{0, kUserAddressLimit}};
     generation_ = host.GetPager().OpenGeneration(std::move(config)).value();
     session_ = &host.GetTransport().GetLastSession();
   }
