@@ -3,7 +3,8 @@ flockfork_add_test(guest_connection SOURCES guest_connection_test.cc LIBRARIES f
 flockfork_add_fuzzer(guest_connection
   SOURCES guest_connection_fuzzer.cc LIBRARIES ff_guest_connection)
 
-flockfork_add_library(pager_setup SOURCES pager_setup.cc LIBRARIES ff_config ff_metrics ff_paging)
+flockfork_add_library(pager_setup
+  SOURCES pager_setup.cc LIBRARIES ff_config ff_metrics ff_paging ff_results)
 flockfork_add_test(pager_setup SOURCES pager_setup_test.cc LIBRARIES ff_pager_setup)
 
 flockfork_list_sources(sources test_sources EXCLUDE guest_connection.cc pager_setup.cc)

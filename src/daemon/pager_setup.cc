@@ -7,6 +7,7 @@
 
 #include <limits>
 
+#include "results/free_space.h"
 #include "system/available_memory.h"
 #include "system/image_file_system.h"
 #include "system/service_notification.h"
@@ -70,9 +71,8 @@ int OpenImageFileSystem(const DaemonConfig& config) {
 }
 
 uint64_t ReadAvailableDiskBytes(const DaemonConfig& config) {
-  std::error_code error;
-  const uint64_t free_bytes = std::filesystem::space(config.data_directory, error).available;
-  return error ? 0 : free_bytes - std::min(free_bytes, config.min_free_disk_bytes);
+  const uint64_t free_bytes = ReadFreeBytes(config.data_directory).value_or(0);
+  return free_bytes - std::min(free_bytes, config.min_free_disk_bytes);
 }
 
 }  // namespace

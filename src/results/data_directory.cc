@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "base/text_file.h"
 #include "base/time.h"
+#include "results/free_space.h"
 #include "store/image_catalog.h"
 #include "store/schema.h"
 
@@ -218,9 +219,7 @@ bool DataDirectory::IsAccessible() const {
 absl::Status DataDirectory::CheckDiskSpace(uint64_t size_bytes) const {
   // Read first, so that a write that ends during this call is counted at least once.
   const uint64_t needed_bytes = pending_write_bytes_ + size_bytes + kMetadataBytes;
-  std::error_code error;
-  const uint64_t free_bytes = fs::space(path_, error).available;
-  if (error) return absl::ErrnoToStatus(error.value(), "cannot read " + path_.string());
+  FF_ASSIGN_OR_RETURN(const uint64_t free_bytes, ReadFreeBytes(path_));
   // Btrfs has no limit on inodes, and reports 0 for both counts.
   if (struct statvfs usage{}; statvfs(path_.c_str(), &usage) == 0 && usage.f_files > 0 &&
                               usage.f_favail < kMinFreeInodeCount) {
@@ -241,9 +240,8 @@ fs::path DataDirectory::GetTemporaryDirectory() const { return path_ / kTemporar
 
 uint64_t DataDirectory::GetAvailableBytes() const {
   const uint64_t needed_bytes = pending_write_bytes_ + kMetadataBytes + min_free_bytes_;
-  std::error_code error;
-  const uint64_t free_bytes = fs::space(path_, error).available;
-  return error ? 0 : free_bytes - std::min(free_bytes, needed_bytes);
+  const uint64_t free_bytes = ReadFreeBytes(path_).value_or(0);
+  return free_bytes - std::min(free_bytes, needed_bytes);
 }
 
 absl::Status DataDirectory::WriteWithinLimit(uint64_t size_bytes,
