@@ -18,7 +18,7 @@ etcd with SIGSTOP, which keeps it out of every majority, and makes the same comp
 **Attempts.** Restarting a member that is cut off, which the README advised, does not help by reading: a member with a current log starts at once if it finds no leader. Stopping the damaged members was rejected, because two of three would take the quorum with them.
 
 **Cost.** A lagging member starts after one comparison of all keys, and one that receives a snapshot pauses for one. If the follower is the damaged one, and no checksum tells,
-the operator must now restore the cluster. The copy is kept if the comparison cannot finish, since the quorum then needs that member; that can extend an outage by the three timeouts of 3 s.
+the operator must now restore the cluster. The copy is kept unchecked if the quorum needs that member. A tester (a model) showed that the first version paused it then too, which extended the outage by 10 to 12 s (`test_member_that_the_quorum_needs_does_not_pause_after_a_snapshot`).
 
 **Test.** `test_lagging_member_takes_no_snapshot_of_a_damaged_leader`, `test_running_member_keeps_only_the_snapshot_of_an_intact_leader` and
 `test_member_without_a_majority_restores_a_record_that_its_checksum_proves`.

@@ -62,6 +62,10 @@ std::optional<EtcdLeader> EtcdLeader::FindLeader(const EtcdCluster& cluster) {
     if (leader.has_value() && leader->raft_status_.at("term") > status->at("term")) continue;
     leader.emplace(EtcdLeader(cluster, cluster.members[index], *status));
   }
+  if (leader.has_value()) {
+    leader->answer_count_ =
+        std::ranges::count_if(statuses, [](const auto& status) { return status.has_value(); });
+  }
   return leader;
 }
 

@@ -17,6 +17,9 @@ class EtcdLeader {
  public:
   static std::optional<EtcdLeader> FindLeader(const EtcdCluster& cluster);
 
+  // Returns whether a majority has answered FindLeader, which does not ask this member.
+  bool HasQuorumWithoutThisMember() const { return answer_count_ > cluster_.members.size() / 2; }
+
   // Commits an entry while this member is stopped. A majority without this member then has every
   // committed entry, so that no vote or acknowledgement that it has forgotten matters any more.
   absl::Status CommitBarrier() const;
@@ -45,6 +48,7 @@ class EtcdLeader {
   const EtcdCluster& cluster_;
   const EtcdMember& member_;
   nlohmann::json raft_status_;
+  size_t answer_count_ = 0;
 };
 
 }  // namespace flockfork

@@ -66,12 +66,11 @@ void WaitForDeletedDatabase(pid_t etcd_pid) {
 // Returns an error if the other members show that the leader's snapshot may have been damaged.
 // etcd stays stopped after an error. Meanwhile it must not help to outvote an intact member.
 absl::Status CheckReceivedSnapshot(const EtcdCluster& cluster, int etcd_pidfd) {
-  if (cluster.members.size() <= 2) return absl::OkStatus();
+  const auto leader = EtcdLeader::FindLeader(cluster);
+  if (!leader.has_value() || !leader->HasQuorumWithoutThisMember()) return absl::OkStatus();
   syscall(SYS_pidfd_send_signal, etcd_pidfd, SIGSTOP, nullptr, 0);
-  if (const auto leader = EtcdLeader::FindLeader(cluster)) {
-    absl::Status status = leader->CheckIsIntact();
-    if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return status;
-  }
+  absl::Status status = leader->CheckIsIntact();
+  if (absl::IsFailedPrecondition(status) || absl::IsDataLoss(status)) return status;
   syscall(SYS_pidfd_send_signal, etcd_pidfd, SIGCONT, nullptr, 0);
   return absl::OkStatus();
 }

@@ -80,6 +80,23 @@ def test_running_member_keeps_only_the_snapshot_of_an_intact_leader(
     assert read_key(pool, intact) == "confirmed"
 
 
+def test_member_that_the_quorum_needs_does_not_pause_after_a_snapshot(create_pool, tmp_path):
+    pool = create_pool(1)
+    leader, other, lagging = sorted(STORES, key=lambda store: is_follower(pool, store))
+    pool.inject_fault(lagging, "isolate")
+    append_log_entries(pool, leader, tmp_path)
+    pool.inject_fault(other, "kill")
+    status_path = Path(f"/proc/{pool.get_daemon_pid(lagging)}/status")
+    pool.inject_fault(lagging, "heal")
+
+    def accepts_write():
+        assert "T (stopped)" not in status_path.read_text()
+        return pool.run_etcdctl(lagging, "put", "key", "value", "--command-timeout=1s", check=False)
+
+    wait_until(accepts_write)
+    assert "applying snapshot" in pool.read_daemon_log(lagging)
+
+
 @pytest.mark.parametrize("damaged_member_count", [1, 2])
 def test_member_without_a_majority_restores_a_record_that_its_checksum_proves(
     create_pool, damaged_member_count
