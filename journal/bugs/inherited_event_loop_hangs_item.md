@@ -10,3 +10,5 @@ Found by a tester (a model), area `clients`.
 Raising `OSError`, as for other sockets, was rejected: items that only await timers in such a loop have always worked.
 
 **Test.** `test_thread_of_an_item_wakes_the_parents_idle_event_loop`.
+
+A tester (a model) found that an item still hung when it read one of that loop's streams. Their read callbacks now run once, and fail: `test_item_cannot_read_a_stream_of_the_parents_idle_event_loop`.

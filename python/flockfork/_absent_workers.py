@@ -62,6 +62,10 @@ def _reconnect_event_loop(loop: Any) -> None:
             new_socket.setblocking(False)
             os.dup2(new_socket.fileno(), old_socket.fileno(), inheritable=False)
     loop._add_reader(loop._ssock.fileno(), loop._read_from_self)
+    # A detached descriptor is an epoll set that is never ready. Its transport fails at a read.
+    for key in loop._selector.get_map().values():
+        if key.data[0] and os.readlink(f"/proc/self/fd/{key.fd}") == "anon_inode:[eventpoll]":
+            loop._add_callback(key.data[0])
 
 
 def _reset_executor(calling_thread: threading.Thread, executor: Any) -> None:

@@ -490,6 +490,20 @@ def test_thread_of_an_item_wakes_the_parents_idle_event_loop(run_script):
     """)
 
 
+def test_item_cannot_read_a_stream_of_the_parents_idle_event_loop(run_script):
+    run_script("""
+        import asyncio, socket
+        loop, (near, far) = asyncio.new_event_loop(), socket.socketpair()
+        reader, writer = loop.run_until_complete(asyncio.open_connection(sock=near))
+        read_line = lambda _: loop.run_until_complete(asyncio.wait_for(reader.readline(), 30))
+        with raises(OSError) as error:
+            map_items(read_line, [0])
+        assert error.type is not TimeoutError
+        far.send(b"line\\n")
+        assert read_line(0) == b"line\\n"
+    """)
+
+
 def test_files_are_closed_everywhere_once_map_has_returned(run_script):
     run_script("""
         import fcntl, subprocess
