@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Flockfork VERSION 0.5.0 LANGUAGES C CXX ASM)
+project(Flockfork VERSION 0.6.0 LANGUAGES C CXX ASM)
 
 option(FLOCKFORK_BUILD_TESTS "Build unit tests and test guests" ON)
 option(FLOCKFORK_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)

@@ -6,7 +6,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kAdminProtocolVersion = 3;
+inline constexpr uint32_t kAdminProtocolVersion = 4;
 inline constexpr size_t kMaxAdminRequestBytes = size_t{64} << 10;
 inline constexpr Duration kAdminRequestTimeout = 10s;
 

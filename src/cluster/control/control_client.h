@@ -16,7 +16,7 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kControlProtocolVersion = 6;
+inline constexpr uint32_t kControlProtocolVersion = 7;
 
 // Makes the calls of one fork. Callbacks run inside Poll and Drain. Only InterruptPoll is
 // thread-safe.
