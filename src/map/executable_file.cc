@@ -18,11 +18,25 @@ struct Linkage {
   bool is_go = false;
 };
 
-Linkage ReadLinkage(const std::string& path) {
+// Returns an empty string unless `fd` is a script.
+std::string ReadInterpreterPath(int fd) {
+  std::array<char, 257> line{};  // The kernel reads 256 bytes.
+  if (pread(fd, line.data(), line.size() - 1, 0) < 2 || line[0] != '#' || line[1] != '!') return "";
+  const char* const path = line.data() + 2 + std::strspn(line.data() + 2, " \t");
+  return {path, std::strcspn(path, " \t\n")};
+}
+
+// For a script, returns that of its interpreter.
+Linkage ReadLinkage(const std::string& path, int script_count = 0) {
+  constexpr int kMaxScriptCount = 5;  // As in the kernel.
   const UniqueFd fd(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
   const auto read_value = [&fd](auto& value, uint64_t offset) {
     return pread(fd.Get(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value;
   };
+  if (const std::string interpreter_path = ReadInterpreterPath(fd.Get());
+      !interpreter_path.empty() && script_count < kMaxScriptCount) {
+    return ReadLinkage(interpreter_path, script_count + 1);
+  }
   Elf64_Ehdr header{};
   if (!read_value(header, 0) || std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return {};
   // It cannot load the shim either.
@@ -38,8 +52,6 @@ Linkage ReadLinkage(const std::string& path) {
       linkage.is_go |= memmem(notes.data(), notes.size(), kGoNote, sizeof kGoNote) != nullptr;
     }
   }
-  // Apptainer only passes its arguments to a program that has the shim.
-  if (path.ends_with("/apptainer") || path.ends_with("/singularity")) linkage.is_go = false;
   return linkage;
 }
 

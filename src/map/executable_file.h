@@ -11,8 +11,8 @@ std::vector<std::string> ListExecutableCandidates(const char* file, bool searche
 // Returns the first of them that is executable, or an empty string.
 std::string FindExecutable(const char* file, bool searches_path);
 
-// Returns whether the program `path` is statically linked, or is written in Go, which makes its
-// system calls without libc.
+// Returns whether the program `path`, or its interpreter, is statically linked, or is written in
+// Go, which makes its system calls without libc.
 bool BypassesShim(const std::string& path);
 
 bool IsGoProgram(const std::string& path);

@@ -1,6 +1,7 @@
 """The path that substitutes for an input's gives all reads or an error, and has no relatives."""
 
 import gzip
+import shutil
 import subprocess
 import sys
 
@@ -82,6 +83,28 @@ ctypes.CDLL(None).{function}(*arguments, None, None)"""
     result = run_with_substitute(shared_pool, tmp_path, command)
     assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
     assert (tmp_path / "written").exists()
+
+
+@pytest.mark.parametrize("call", ["libc.system(command)", "libc.pclose(libc.popen(command, b'w'))"])
+def test_shell_of_libc_is_checked_without_the_shim(shared_pool, tmp_path, call):
+    script = f"""import ctypes, os, sys
+libc = ctypes.CDLL(None)
+libc.popen.restype, libc.pclose.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+del os.environ["LD_PRELOAD"]
+os.environ["LD_UNUSED"] = "it's"
+for command in (b'echo "$LD_UNUSED" >written', b"md5sum " + os.fsencode(sys.argv[1])):
+    {call}"""
+    command = ["sh", "-c", '"$@" $0; cat $0', "{}", sys.executable, "-c", script]
+    result = run_with_substitute(shared_pool, tmp_path, command)
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
+    assert (tmp_path / "written").read_text() == "it's\n"
+
+
+def test_script_with_a_static_interpreter_is_checked(shared_pool, tmp_path):
+    (tmp_path / "helper").write_text(f"#! {shutil.which('busybox')} sh\nread line <$1\n")
+    (tmp_path / "helper").chmod(0o755)
+    result = run_with_substitute(shared_pool, tmp_path, ["sh", "-c", "./helper $0; cat $0", "{}"])
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
 
 
 def test_inline_system_call_cannot_open_the_input(shared_pool, tmp_path):

@@ -77,6 +77,18 @@ def test_map_runs_an_aligner_in_a_container(site, container_prefix, expected_rec
     assert sorted(take_records(site, "out.bam")) == sorted(expected_records)
 
 
+def test_container_passes_a_substitute_only_to_the_shim(site, image_directory, expected_records):
+    options = ["--input=reads.fq.zst", "--clones=2", "--output=out.sam", "--"]
+    subprocess.run(["zstd", "-qf", "reads.fq", "-o", "reads.fq.zst"], **site.get_options())
+    prefix = format_apptainer(site, image_directory)
+    site.run_command("map", *options, *prefix, *MINIMAP2, "{}")
+    assert take_records(site, "out.sam") == expected_records
+    helper = [*prefix, shutil.copy("/usr/bin/busybox", site.prefix / "bin"), "md5sum"]
+    command = ["sh", "-c", '"$@" $0; cat $0', "{}", *helper]
+    result = site.run_command("map", *options, *command, check=False)
+    assert result.returncode == 1 and "opens the input without the shim" in result.stderr
+
+
 def test_map_runs_a_program_that_starts_as_pid_1(site, expected_records):
     job = ["map", *MAP_OPTIONS, "--output=out.sam", "--", *site.format_bubblewrap("--as-pid-1")]
     site.run_command(*job, *MINIMAP2, "{}")
@@ -119,6 +131,11 @@ def test_apptainer_image_file(site, image_directory, expected_records, tmp_path)
     for options in ([], ["--compat"]):
         command = [*format_apptainer(site, image_path, *options), *MINIMAP2, "{}"]
         site.run_command("map", *MAP_OPTIONS, "--output=sif.bam", "--", *command, is_root=True)
+        assert take_records(site, "sif.bam") == expected_records
+        # With a substitute, Apptainer runs under flockfork-trace.
+        arguments = ["map", "--clones=2", "--input=-", "--output=sif.bam", "--", *command]
+        with open(site.work_directory / "reads.fq") as reads:
+            site.run_command(*arguments, is_root=True, stdin=reads)
         assert take_records(site, "sif.bam") == expected_records
     expected_results = {
         "read:/data/file": "data OK",

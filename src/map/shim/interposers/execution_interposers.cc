@@ -1,13 +1,17 @@
 // The libc functions that execute a program, which may not load the shim.
+#include <absl/strings/str_replace.h>
 #include <spawn.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdarg>
+#include <cstdio>
 
 #include "base/next_definition.h"
 #include "map/shim/runtime/readable_memory.h"
 #include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
+#include "protocol/map/tracer_command.h"
 
 namespace flockfork {
 
@@ -26,6 +30,8 @@ int InterposeExeclp(const char* file, char* name, ...) FF_EXPORT_AS("execlp");
 int InterposeExecle(const char* path, char* name, ...) FF_EXPORT_AS("execle");
 Spawn InterposeSpawn FF_EXPORT_AS("posix_spawn");
 Spawn InterposeSpawnWithSearch FF_EXPORT_AS("posix_spawnp");
+int InterposeSystem(const char* command) FF_EXPORT_AS("system");
+FILE* InterposePopen(const char* command, const char* mode) FF_EXPORT_AS("popen");
 
 namespace {
 
@@ -48,6 +54,38 @@ std::optional<TracerCall> InterceptExecute(const char*& file, bool searches_path
   return call;
 }
 
+std::string QuoteWord(absl::string_view word) {
+  return absl::StrCat("'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}), "'");
+}
+
+// system(3) and popen(3) start their shell without posix_spawn's symbol. If that shell lacks the
+// shim, this returns a command with which it executes another under flockfork-trace.
+std::optional<std::string> InterceptShellCommand(const char* command) {
+  if (!IsReadableString(command)) return std::nullopt;
+  const std::array<const char*, 4> words = {"sh", "-c", command, nullptr};
+  const char* file = "/bin/sh";
+  auto arguments = const_cast<Strings>(words.data());
+  Strings environment = environ;
+  const auto call = InterceptExecute(file, /*searches_path=*/false, arguments, environment);
+  if (!call.has_value()) return std::nullopt;
+  std::string script;
+  for (Strings entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const absl::string_view text = *entry;
+    if (!tracer_command::AffectsTracer(*entry)) continue;
+    absl::StrAppend(&script, "unset ", QuoteWord(text.substr(0, text.find('='))), "; ");
+  }
+  for (; *environment != nullptr; ++environment) {
+    const std::string_view entry = *environment;
+    if (entry.starts_with(tracer_command::kVariablePrefix) ||
+        tracer_command::AffectsTracer(entry)) {
+      absl::StrAppend(&script, "export ", QuoteWord(*environment), "; ");
+    }
+  }
+  script += "exec";
+  for (; *arguments != nullptr; ++arguments) absl::StrAppend(&script, " ", QuoteWord(*arguments));
+  return script;
+}
+
 // `list` has the arguments after `name`, a null pointer and, if `has_environment`, the environment.
 // The array is on the stack, because the caller can be a child of vfork(2).
 int ExecuteList(decltype(&InterposeExecve) execute, const char* file, char* name, va_list list,
@@ -65,6 +103,16 @@ int ExecuteList(decltype(&InterposeExecve) execute, const char* file, char* name
 }
 
 }  // namespace
+
+int InterposeSystem(const char* command) {
+  const std::optional<std::string> script = InterceptShellCommand(command);
+  return GetNextDefinition<InterposeSystem>("system")(script ? script->c_str() : command);
+}
+
+FILE* InterposePopen(const char* command, const char* mode) {
+  const std::optional<std::string> script = InterceptShellCommand(command);
+  return GetNextDefinition<InterposePopen>("popen")(script ? script->c_str() : command, mode);
+}
 
 int InterposeExecl(const char* path, char* name, ...) {
   va_list list;
