@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <array>
+#include <iostream>
 
 #include "base/spool_file.h"
 #include "output/output_path.h"
+#include "output/path_lock.h"
 
 namespace flockfork {
 namespace {
@@ -57,6 +59,24 @@ absl::Status MoveBackup(const std::filesystem::path& backup_path,
   return status;
 }
 
+bool HaveEqualVersions(const struct statx& file, const struct statx& other) {
+  return file.stx_size == other.stx_size && file.stx_mtime.tv_sec == other.stx_mtime.tv_sec &&
+         file.stx_mtime.tv_nsec == other.stx_mtime.tv_nsec;
+}
+
+absl::Status MoveBackupToStaleName(const std::filesystem::path& backup_path,
+                                   const std::filesystem::path& path) {
+  const std::filesystem::path stale_path = path.native() + ".stale";
+  if (std::error_code error; exists(symlink_status(stale_path, error))) {
+    FF_RETURN_IF_ERROR(RenameToStaleName(stale_path).status());
+  }
+  FF_RETURN_IF_ERROR(MoveBackup(backup_path, stale_path));
+  std::cerr << absl::StrCat("flockfork: ", path.native(),
+                            " has been replaced again, so the earlier file is now ",
+                            stale_path.native(), "\n");
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,
@@ -79,7 +99,8 @@ absl::Status CreateBackup(const std::filesystem::path& path, const std::filesyst
 }
 
 absl::Status RestoreBackup(const std::filesystem::path& path,
-                           const std::filesystem::path& backup_path, FileIdentity new_identity) {
+                           const std::filesystem::path& backup_path, FileIdentity new_identity,
+                           bool keeps_replaced_backup) {
   const absl::StatusOr<struct statx> file = ReadCurrentStatus(path);
   if (!absl::IsNotFound(file.status())) FF_RETURN_IF_ERROR(file.status());
   const bool is_new = file.ok() && GetFileIdentity(*file) == new_identity;
@@ -89,9 +110,16 @@ absl::Status RestoreBackup(const std::filesystem::path& path,
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
       return MakeErrnoError("cannot delete %s", path.native());
     }
-  } else if (!backup_path.empty() && (is_new || !file.ok()) &&
-             !absl::IsNotFound(ReadCurrentStatus(backup_path).status())) {
-    const absl::Status status = MoveBackup(backup_path, path);
+  } else if (!backup_path.empty()) {
+    const absl::StatusOr<struct statx> backup = ReadCurrentStatus(backup_path);
+    absl::Status status;
+    if (!absl::IsNotFound(backup.status()) && (is_new || !file.ok())) {
+      std::error_code error;
+      create_directories(path.parent_path(), error);  // A wrapper can have moved the directory.
+      status = MoveBackup(backup_path, path);
+    } else if (backup.ok() && keeps_replaced_backup && !HaveEqualVersions(*backup, *file)) {
+      status = MoveBackupToStaleName(backup_path, path);
+    }
     if (!absl::IsNotFound(status)) FF_RETURN_IF_ERROR(status);
   }
   return DeleteBackup(backup_path);

@@ -14,10 +14,12 @@ namespace flockfork {
 absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,
                           const std::function<void(const std::filesystem::path&)>& record_path);
 
-// Moves the backup to `path`, unless that has another file than that of `new_identity`, and else
-// deletes it. Does nothing without one. An empty `backup_path` says that `path` was absent.
+// Moves the backup to `path`, unless that has another file than that of `new_identity`. It then
+// deletes the backup or, with `keeps_replaced_backup`, moves it to PATH.stale. Does nothing without
+// one. An empty `backup_path` says that `path` was absent.
 absl::Status RestoreBackup(const std::filesystem::path& path,
-                           const std::filesystem::path& backup_path, FileIdentity new_identity);
+                           const std::filesystem::path& backup_path, FileIdentity new_identity,
+                           bool keeps_replaced_backup = false);
 
 absl::Status DeleteBackup(const std::filesystem::path& backup_path);
 

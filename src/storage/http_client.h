@@ -28,7 +28,9 @@ struct HttpResponse {
   }
   // Such a body can be truncated without an error.
   bool IsDelimitedByClose() const {
-    return !has_frames && !headers.contains("content-length") &&
+    // Any transfer encoding overrides the length.
+    return !has_frames &&
+           (!headers.contains("content-length") || headers.contains("transfer-encoding")) &&
            !absl::StrContains(absl::AsciiStrToLower(GetHeader("transfer-encoding")), "chunked");
   }
 };

@@ -65,9 +65,11 @@ absl::Status DiscardAllFiles(const StagedFiles& files, const UploadContents* con
     if (unlink(file.temporary_path().c_str()) == 0 || errno == ENOENT) continue;
     status.Update(MakeErrnoError("cannot delete the temporary file of %s", file.path()));
   }
+  // Directly after a wrapper's failure, another file at the path is probably the wrapper's.
   for (const StagedFiles::EarlyFile& file : files.early_files()) {
-    status.Update(
-        RestoreBackup(file.path(), file.backup_path(), {file.inode(), file.birth_time_ns()}));
+    status.Update(RestoreBackup(file.path(), file.backup_path(),
+                                {file.inode(), file.birth_time_ns()},
+                                /*keeps_replaced_backup=*/contents != nullptr));
   }
   if (std::error_code error; !files.collection_path().empty()) {
     std::filesystem::remove_all(files.collection_path(), error);

@@ -206,6 +206,15 @@ TEST(UrlInputTest, ChunksOverrideTheContentLength) {
   EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), kContent);
 }
 
+TEST(UrlInputTest, IdentityEncodingLeavesTheReplyUndelimited) {
+  int request_count = 0;
+  const TestServer server([&](const std::string& /*request*/) {
+    const std::string reply = FormatReply("200 OK", "Transfer-Encoding: identity\r\n", kContent);
+    return ++request_count == 2 ? reply.substr(0, reply.size() - 1) : reply;
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), kContent);
+}
+
 TEST(UrlInputTest, UndelimitedContentCanHaveTheTimeOfEachRequest) {
   int request_count = 0;
   const TestServer server([&](const std::string& request) {

@@ -195,6 +195,19 @@ def test_failed_wrapper_restores_the_earlier_merged_files(site):
     assert not list_temporary_files(sample)
 
 
+@pytest.mark.parametrize(
+    "step, kept_name", [("sed -i p work/list", "list.stale"), ("mv work moved", "list")]
+)
+def test_failed_wrapper_that_has_moved_a_merged_file_loses_no_earlier_one(site, step, kept_name):
+    sample = site.create_sample()
+    (path := sample.input_path.with_name("work") / "list").parent.mkdir()
+    path.write_text("earlier")
+    script = f'"$@" && cd {path.parent.parent} && {step} && exit 7'
+    command = ["--", "sh", "-c", script, "sh", *site.format_classifier_command(path)]
+    assert "status 7" in site.run_map(sample, *command, check=False).stderr
+    assert path.with_name(kept_name).read_text() == "earlier" and not list_temporary_files(sample)
+
+
 @pytest.mark.parametrize("output", ["/dev/null", "/dev/shm/{name}"])
 def test_failed_wrapper_restores_a_merged_file_far_from_the_output(site, tmp_path, output):
     sample = site.create_sample()
