@@ -34,8 +34,8 @@ A tester (a model) found that `drain` did not wait for such a job: `drain_return
 `test_fork_of_a_slow_wrapper_becomes_final_after_a_daemon_restart` checks.
 
 The same tester's `resident_job_stays_running_after_daemon_restart`: the janitor watches the parent's host, which is not the queue's for a
-resident parent. Such a job has no wrapper to wait for, so it keeps its clones until its files are committed. Test:
-`test_resident_job_keeps_its_clones_until_the_commit`.
+resident parent. Such a job has no wrapper to wait for, so it keeps its clones until its files are committed,
+[unless its report is a stream](resident_job_with_report_fifo_blocks_next_job.md).
 
 The restart was [fixed later](daemon_restart_during_wrapper_is_listed_as_failed.md).
 The script `failed_resident_job_is_listed_as_succeeded` showed the first symptom for a resident parent's job, and was removed once it passed.

@@ -29,6 +29,8 @@ class AdminClient {
   // a daemon is dead, paused or cut off, and resumes streams where they stopped.
   explicit AdminClient(std::vector<std::string> socket_paths);
 
+  const std::vector<std::string>& GetSocketPaths() const { return socket_paths_; }
+
   absl::StatusOr<std::vector<proto::HostStatus>> ListHosts(
       TimePoint deadline = TimePoint::max()) const;
   absl::StatusOr<std::vector<proto::ForkSummary>> ListForks() const;

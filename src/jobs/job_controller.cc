@@ -69,14 +69,15 @@ void JobController::EnterPhase(JobPhase phase, TimePoint now) {
       io_.CutInput(AddOperation());
       return io_.CollectOutputs(AddOperation());
     case JobPhase::kFinishingMerge:
-      return io_.FinishMerge([this, on_finish = AddOperation()](const auto& waits_for_fork,
-                                                                TimePoint time) {
-        // A resident parent has no wrapper to wait for, and the janitor would watch the wrong host.
-        if (waits_for_fork.ok() && phase_ == JobPhase::kFinishingMerge && !program_.is_resident) {
-          deferral_time_ = *waits_for_fork ? time : time + kOutcomeDeferralDelay;
-        }
-        on_finish(waits_for_fork.status(), time);
-      });
+      return io_.FinishMerge(
+          [this, on_finish = AddOperation()](const auto& waits_for_fork, TimePoint time) {
+            // A resident parent has no wrapper to wait for.
+            const bool can_wait = !program_.is_resident || program_.has_report_stream;
+            if (waits_for_fork.ok() && phase_ == JobPhase::kFinishingMerge && can_wait) {
+              deferral_time_ = *waits_for_fork ? time : time + kOutcomeDeferralDelay;
+            }
+            on_finish(waits_for_fork.status(), time);
+          });
     case JobPhase::kAwaitingCloneRecords:
     case JobPhase::kAwaitingCloneExits:
       phase_deadline_ = now + kCloneRecordTimeout;

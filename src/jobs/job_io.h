@@ -58,6 +58,7 @@ class QueueIo {
 struct ProgramTraits {
   bool needs_split_check = false;
   bool is_resident = false;
+  bool has_report_stream = false;  // Its reader can come arbitrarily late.
 };
 
 // The program, the input and the output. The steps that run tasks pass them through

@@ -115,7 +115,13 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) 
   }
   proto::Location& location = input.location.emplace(input.file_version);
   if (data_path_ == DataPath::kSubmitter) location.clear_shared_file();
-  if (data_path_ == DataPath::kDirect) return input;
+  if (data_path_ == DataPath::kDirect) {
+    location.set_is_direct(true);
+    if (!has_input_fallback_) return input;
+    const absl::StatusOr<proto::JobFileName> job_file = lease_.PublishFile(input.fd.Get());
+    if (job_file.ok()) *location.mutable_job_file() = *job_file;
+    return input;
+  }
   const absl::StatusOr<proto::JobFileName> job_file = lease_.PublishFile(input.fd.Get());
   if (absl::IsUnavailable(job_file.status())) return job_file.status();
   if (job_file.ok()) {

@@ -29,6 +29,9 @@ class JobStorage {
         lease_(std::move(job_files), job_file_lifetime) {}
 
   DataPath GetDataPath() const { return data_path_; }
+  // For a detached job, whose clones have the groups and mounts of an earlier capture: with
+  // DataPath::kDirect, this process then serves the inputs that they lack. Call it first.
+  void EnableInputFallback() { has_input_fallback_ = true; }
   JobFileLease& GetLease() { return lease_; }
   // These two can be renewed, so call them for each task and operation.
   proto::StorageCredentials GetCredentials() const { return credentials_->GetCredentials(); }
@@ -75,6 +78,7 @@ class JobStorage {
 
   const DataPath data_path_;
   const std::shared_ptr<CredentialSource> credentials_;
+  bool has_input_fallback_ = false;
   absl::Mutex mutex_;
   std::map<std::string, Input> inputs_ ABSL_GUARDED_BY(mutex_);
   JobFileLease lease_;  // Uses the descriptors of inputs_.

@@ -1,6 +1,11 @@
 #include "storage/location.h"
 
+#include <unistd.h>
+
+#include <filesystem>
+
 #include "storage/shared_input.h"
+#include "storage/shared_path.h"
 #include "storage/url_input.h"
 
 namespace flockfork {
@@ -17,6 +22,13 @@ absl::Status ReadJobFile(const proto::Location& location, uint64_t offset,
       access.job_files->ReadExtents({&extent, 1}, destination,
                                     {.stop_token = access.stop_token, .losses = access.losses}),
       "cannot read input " + location.name());
+}
+
+// If so, an error of the file says that it has been replaced or deleted.
+bool ReachesDirectory(const proto::SharedPath& path) {
+  return CheckSharedMount(path).ok() &&
+         access(std::filesystem::path(path.path()).parent_path().c_str(), X_OK) == 0 &&
+         (access(path.path().c_str(), R_OK) == 0 || errno != EACCES);
 }
 
 }  // namespace
@@ -44,6 +56,7 @@ absl::Status ReadRange(const proto::Location& location, uint64_t offset,
   if (location.has_shared_file()) {
     absl::Status status = ReadSharedFile(location, offset, destination);
     if (!IsHostStorageError(status) || !location.has_job_file()) return status;
+    if (location.is_direct() && ReachesDirectory(location.shared_file().path())) return status;
   }
   return ReadJobFile(location, offset, destination, access);
 }

@@ -150,6 +150,18 @@ def test_queued_jobs_have_no_controller_and_start_by_priority(site):
     assert start_times == sorted(start_times, reverse=True)
 
 
+def test_job_reads_an_input_of_a_group_that_its_parent_lacks(site):
+    options = {"executable": site.flockfork_path, "cwd": site.directory, "extra_groups": []}
+    command = ["serve", "early", "--detach", "--", site.aligner_path, "{}"]
+    site.pool.run_command(*command, user=OWNER_UID, group=OWNER_UID, **options)
+    sample = site.create_sample()
+    shutil.chown(sample.input_path, group=OWNER_UID + 1)
+    sample.input_path.chmod(0o640)
+    arguments = ["map", "--detach", "--parent=early", "--clones=1", *sample.format_options()]
+    site.assert_job_succeeds(site.run_command(*arguments, uid=OWNER_UID).stdout.strip(), sample)
+    site.run_command("remove-parent", "early", uid=OWNER_UID)
+
+
 def test_job_with_a_program_runs_as_its_submitter_and_is_private(site):
     sample, gate_path = site.create_gated_sample()
     shutil.chown(sample.input_path, group=OWNER_UID + 1)

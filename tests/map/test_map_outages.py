@@ -40,20 +40,25 @@ def test_job_waits_for_a_loading_parent_across_a_daemon_restart(create_pool, tmp
         parent.kill()
 
 
-def test_resident_job_keeps_its_clones_until_the_commit(shared_pool, tmp_path):
-    parent = shared_pool.start_command("serve", tmp_path.name, "--", "cat", "{}", cwd=tmp_path)
-    try:
-        assert parent.stdout.readline() == "ready\n"
-        os.mkfifo(tmp_path / "report.json")
-        earlier_fork_ids = {row["fork_id"] for row in shared_pool.read_json("forks")}
-        arguments = MapJob(tmp_path, [], READS, 1).format_arguments(f"--parent={tmp_path.name}")
-        process = shared_pool.start_command(*arguments, cwd=tmp_path)
-        wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob(".flockfork-*/data*")))
-        time.sleep(6)  # The clones of another job end after 5 s.
-        (fork_id,) = {row["fork_id"] for row in shared_pool.read_json("forks")} - earlier_fork_ids
-        phase = shared_pool.read_json("inspect", fork_id)["phase"]
-        process.terminate()
-        assert phase == "committed"
-        assert shared_pool.run_command("wait", fork_id, check=False).returncode == 1
-    finally:
-        parent.kill()
+def test_resident_job_releases_its_clones_while_its_report_is_unread(create_pool, tmp_path):
+    pool = create_pool(3)
+    parent = pool.start_command("serve", "parent", "--", "cat", "{}", cwd=tmp_path)
+    assert parent.stdout.readline() == "ready\n"
+    os.mkfifo(tmp_path / "report.json")
+    arguments = MapJob(tmp_path, [], READS, 1).format_arguments("--parent=parent", "--host=host1")
+    for ending in ("signal", "restart", "read"):
+        earlier_fork_ids = {row["fork_id"] for row in pool.read_json("forks")}
+        process = pool.start_command(*arguments, cwd=tmp_path)
+        (fork_id,) = wait_until(
+            lambda: {row["fork_id"] for row in pool.read_json("forks")} - earlier_fork_ids
+        )
+        wait_until(lambda: pool.read_json("inspect", fork_id)["phase"] == "finished", 60)
+        assert pool.read_json("inspect", fork_id)["state"] == "running"
+        if ending == "restart":  # Of the queue's host, which is not the parent's.
+            pool.inject_fault("host1", "restart")
+        if ending == "read":
+            assert '"succeeded"' in (tmp_path / "report.json").read_text()
+        else:
+            process.terminate()
+        assert (process.wait(60) == 0) == (ending == "read")
+        assert pool.run_command("wait", fork_id, check=False).returncode == (ending != "read")

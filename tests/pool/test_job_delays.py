@@ -8,6 +8,7 @@ import signal
 import sys
 import time
 
+import pytest
 import test_map_sort
 from local_pool import BUILD_DIRECTORY, get_guest_path, wait_until
 from test_elastic_jobs import create_job, finish_job, occupy_hosts
@@ -224,3 +225,25 @@ def test_queued_fork_fails_once_its_image_cannot_be_read(create_pool, tmp_path):
         library.write("x")
     blocker.communicate()
     assert library_path in parent.communicate(timeout=120)[0]
+
+
+@pytest.mark.parametrize("gated_index", [0, 1], ids=["reader_first", "writer_first"])
+def test_piped_jobs_share_one_host(create_pool, tmp_path, gated_index):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    text = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(8000))
+    (tmp_path / "reads").write_text(text)
+    commands = [["cat", "{}"], ["cat", "{}"]]
+    commands[gated_index] = ["sh", "-c", "until [ -e gate ]; do sleep 0.1; done; cat $0", "{}"]
+    options = ["map", "--clones=1", "--fork-timeout-ms=60000"]
+    writer = pool.start_command(
+        *options, "--input=reads", "--output=-", "--", *commands[0], cwd=tmp_path
+    )
+    wait_until(lambda: pool.read_json("jobs"))
+    arguments = [*options, "--input=-", "--output=copy", "--", *commands[1]]
+    reader = pool.start_command(*arguments, cwd=tmp_path, stdin=writer.stdout)
+    # The job without a gate takes the host by then, unless it waits for its input.
+    deadline = time.monotonic() + 3
+    wait_until(lambda: pool.read_json("jobs", "--state=running") or time.monotonic() > deadline)
+    (tmp_path / "gate").touch()
+    assert (reader.wait(90), writer.wait(90)) == (0, 0)
+    assert (tmp_path / "copy").read_text() == text

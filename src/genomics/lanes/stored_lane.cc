@@ -87,7 +87,7 @@ absl::StatusOr<std::unique_ptr<LaneFile>> OpenUrlLane(const std::string& url, Jo
 
 bool IsInSharedStorage(const proto::Location& location) {
   if (location.storage_case() == proto::Location::STORAGE_NOT_SET) return false;
-  return !location.has_job_file() ||
+  return !location.has_job_file() || location.is_direct() ||
          !MatchesGlob("@(ext[234]|xfs|btrfs|zfs|f2fs|tmpfs|ramfs|overlay)",
                       location.shared_file().path().file_system_type());
 }

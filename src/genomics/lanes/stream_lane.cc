@@ -1,6 +1,7 @@
 #include "genomics/lanes/stream_lane.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/fd_wait.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kStallTimeout = 1s;
 constexpr int kStopCheckIntervalMs = 50;
 constexpr int kPipeCapacityBytes = 1 << 20;
+// The job's other temporary files need space too.
+constexpr uint64_t kSpoolReserveBytes = uint64_t{256} << 20;
 
 }  // namespace
 
@@ -77,6 +80,23 @@ absl::Status StreamLane::SpoolAvailableBytes() {
   };
   spool_status_.Update(spool_bytes());
   return spool_status_;
+}
+
+bool StreamLane::IsPipe() const {
+  struct stat status {};
+  return fstat(fd_.Get(), &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+}
+
+bool StreamLane::IsReadable() {
+  const absl::MutexLock lock(&mutex_);
+  return has_ended_ || spool_fd_.IsValid() || WaitForFdEvents(fd_.Get(), POLLIN, Clock::now());
+}
+
+bool StreamLane::TrySpoolBytes() {
+  if (HasEnded() || !WaitForFdEvents(fd_.Get(), POLLIN, Clock::now())) return false;
+  const absl::StatusOr<UniqueFd> probe_fd = CreateSpoolFile();
+  return probe_fd.ok() && CheckSpoolSpace(probe_fd->Get(), kSpoolReserveBytes).ok() &&
+         SpoolAvailableBytes().ok();
 }
 
 bool StreamLane::HasEnded() {

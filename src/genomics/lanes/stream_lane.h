@@ -23,6 +23,13 @@ class StreamLane : public LaneFile {
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override;
 
+  bool IsPipe() const;  // Or a socket.
+  // Whether the writer has sent bytes that are unread, or has ended.
+  bool IsReadable();
+  // Moves available bytes into a temporary file, unless its disk is nearly full. Returns whether
+  // the stream had any.
+  bool TrySpoolBytes();
+
  private:
   absl::Status WaitForBytes(bool is_stalled);
   absl::Status SpoolAvailableBytes();

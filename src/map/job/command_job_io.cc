@@ -1,6 +1,7 @@
 #include "map/job/command_job_io.h"
 
 #include <iostream>
+#include <thread>
 
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
@@ -50,6 +51,7 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
       options_.data_path, options_.credentials,
       JobFileClient(guest::GetLocalSocketPath(), options_.recorder->GetFileToken())));
   if (options_.recorder->IsDetached()) {
+    queue_.GetStorage().EnableInputFallback();
     queue_.EnableResultLogs(options_.recorder->GetEpoch() > 1 ? ListLiveHostNames(client_)
                                                               : std::vector<std::string>());
   }
@@ -60,13 +62,15 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
 
 absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_RETURN_IF_ERROR(input_.OpenLanes());
+  pipeline_guard_.AddPipes(input_.GetLanes());
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
   RecordTime(&JobTimeline::fork_point);
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
   options_.recorder->RequestCommitPermit();
   FF_RETURN_IF_ERROR(StartMerge());
   FF_RETURN_IF_ERROR(ConfigureTasks());
-  return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident()};
+  return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident(),
+                       is_report_stream_};
 }
 
 absl::Status CommandJobIo::StartMerge() {
@@ -99,6 +103,10 @@ absl::Status CommandJobIo::ConfigureTasks() {
   // A job keeps its last clone, whose host the job that writes its input may need.
   if (options_.is_sorted && std::ranges::any_of(ListLanePaths(options_), IsStreamInput)) {
     FF_RETURN_IF_ERROR(input_.GetCutter().PeekTask(0, {}).status());
+  }
+  if (!options_.is_sorted) FF_RETURN_IF_ERROR(pipeline_guard_.WaitForFirstBytes());
+  if (pipeline_guard_.HasPipes()) {
+    std::thread(&PipelineGuard::SpoolWhileQueued, &pipeline_guard_).detach();
   }
   queue_.SetProgram(*parent_, program_.batch_base_count());
   output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,

@@ -10,6 +10,7 @@
 #include "map/job/job_input.h"
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
+#include "map/job/pipeline_guard.h"
 
 namespace flockfork {
 
@@ -107,6 +108,7 @@ class CommandJobIo final : public JobIo {
   std::shared_ptr<JobParent> parent_;
   proto::ProgramDescription program_;
   JobInput input_{options_, queue_};
+  PipelineGuard pipeline_guard_{client_, state_};
   SplitCheckResult split_check_;
   ReadFileVersions read_file_versions_;
   std::atomic<bool> has_several_tasks_ = false;

@@ -15,6 +15,8 @@ class JobInput {
 
   // Waits for no writer of a stream.
   absl::Status OpenLanes();
+  // Valid until ConfigureCuts.
+  const std::vector<LaneFiles>& GetLanes() const { return lanes_by_input_; }
   const BamInputs& GetBamInputs() const { return bam_inputs_; }
 
   // `program` must outlive this object.
