@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: a clone reads discarded bytes after another process's MADV_COLLAPSE, and its next write to the block hides that from the daemon.
 # Expected: it commits a zero, or fails. The control does not collapse.
+# Symptom: byte of the discarded block: expected 0, actual 1
+# Race: the daemon's periodic search can find the block before the write.
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: another process sets and clears two flags in shared memory, and a clone gets a combination that never existed.
 # Expected: the second flag is set only while the first is, or a refusal. The control has no writer.
+# Symptom: torn copies: expected 0, actual 1
+# Race: the writer must change the flags between two reads of the copy.
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
