@@ -60,7 +60,8 @@ typedef struct {
  *               draining
  *   -ETIMEDOUT  timeout_ms expired for another reason
  *   -ENOTSUP    the process holds state that cannot be forked; the error text names it
- * The call outlasts timeout_ms only while the outcome of that write is unknown.
+ * The call outlasts timeout_ms while the outcome of that write is unknown, and by up to 2 s if the
+ * daemon does not answer.
  *
  * If a clone crashes, exits with a non-zero status or loses its host before it commits a result,
  * it starts again from this call under the same ID. Its siblings are unaffected. A crash with a
