@@ -14,6 +14,9 @@ A report of a replaced output is still published, unless it has changed since it
 A condition cannot see a later job that writes no index: MinIO accepts `If-Match` for an absent object. So the job inspects `.bai` and `.csi` again afterwards,
 and deletes an index of Flockfork that does not belong to the current output.
 
+A reviewer (a model) found that this deletion could remove the index of a later sorted job, which had landed between the inspection and the request: 1 of 19 random races.
+An output's metadata now says that it gets an index, and the earlier job then leaves both names to the later one. `test_replaced_job_leaves_its_object_to_the_later_job` shows it.
+
 | Rejected | Reason |
 |---|---|
 | Only a check before each attempt | A request can be delayed after it |
@@ -21,7 +24,7 @@ and deletes an index of Flockfork that does not belong to the current output.
 
 **Cost.** About eight more HEAD requests for a sorted job.
 
-**Limits.** If two jobs commit one output within the few requests of these steps, the index can be missing, or be wrong until the earlier job has deleted it.
-A server that ignores conditions lets a delayed report through. Only MinIO was tried.
+**Limits.** MinIO has no conditional deletion, so these remain, by reading. The deletion of an index by a job that writes none, or that has failed, can remove
+the index of a job that commits within the next 3 s. A late `.bai` stays beside a later job's `.csi`. A server that ignores conditions lets delayed requests through. Only MinIO was tried.
 
 **Test.** `tests/storage/test_late_s3_requests.py`.

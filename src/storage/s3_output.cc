@@ -176,6 +176,7 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
   FF_ASSIGN_OR_RETURN(HttpRequest request, MakeS3Request("POST", destination.name(),
                                                          access.credentials, {{"uploads", ""}}));
   request.headers.push_back(absl::StrCat(kObjectIdHeader, ": ", upload.object_id()));
+  if (destination.has_index()) request.headers.push_back(absl::StrCat(kIndexFlagHeader, ": 1"));
   request.is_first_contact = true;
   const auto has_upload_id = [](const HttpResponse& response) {
     return !FindXmlText(response.body, "UploadId").empty();

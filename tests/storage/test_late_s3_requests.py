@@ -1,6 +1,7 @@
 """Requests of one job that reach S3 after somebody else has replaced its output or an index."""
 
 import contextlib
+import copy
 import json
 import threading
 
@@ -78,6 +79,30 @@ def test_late_index_does_not_stay_beside_an_output_without_one(job, has_old_inde
     objects = job.read_objects()
     assert process.returncode == 0 and objects.keys() == {BAM, REPORT} and objects[BAM] == output
     assert json.loads(objects[REPORT])["state"] == "succeeded"  # The later job has no report.
+
+
+@pytest.mark.parametrize("skipped_count", [1, 2], ids=["placeholder", "index"])
+def test_replaced_job_leaves_its_object_to_the_later_job(job, skipped_count):
+    """MinIO ignores the condition of a deletion, which could follow the later job's index."""
+    commit_lock = threading.Lock()  # The later job repeats a commit that stalls.
+
+    def serialize_request(request):
+        with commit_lock:
+            return proxy.forward_request(request)
+
+    def commit_after_job(request):
+        with commit_lock, delay_step(job, Step("head", BAI, skipped_count)) as process:
+            response = proxy.forward_request(request)
+        return response if process.returncode == 0 else create_s3_error(400, "InvalidRequest")
+
+    with run_fault_proxy(job.server.network) as proxy:
+        later_job = copy.copy(job)
+        later_job.proxy, later_job.variables = proxy, format_s3_variables(proxy.endpoint_url)
+        proxy.handle_request = serialize_request
+        later_job.intercept_step(STEPS["commit_output"], commit_after_job)
+        assert later_job.start_map().wait(120) == 0 and is_published(job.read_objects())
+    deletions = [request for request in job.proxy.requests if request.get_phase() == "delete"]
+    assert not [request for request in deletions if f"/{BAI}?" in request.path]
 
 
 def test_late_report_spares_the_file_of_a_later_job(job, tmp_path):

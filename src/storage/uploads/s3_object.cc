@@ -35,7 +35,8 @@ absl::StatusOr<S3ObjectInfo> InspectS3Object(const std::string& url, const Stora
   if (response.status_code == 404) return S3ObjectInfo{S3ObjectInfo::kAbsent};
   FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
   return S3ObjectInfo{S3ObjectInfo::kPresent, response.GetHeader("etag"),
-                      response.GetHeader(kObjectIdHeader), ParseServerTime(response)};
+                      response.GetHeader(kObjectIdHeader), ParseServerTime(response),
+                      response.headers.contains(kIndexFlagHeader)};
 }
 
 absl::StatusOr<std::string> ReadS3Object(const std::string& url, const StorageAccess& access) {

@@ -12,6 +12,8 @@ namespace flockfork {
 
 // Holds Destination.S3Upload.object_id.
 inline constexpr char kObjectIdHeader[] = "x-amz-meta-flockfork-id";
+// Is present if Destination.has_index is.
+inline constexpr char kIndexFlagHeader[] = "x-amz-meta-flockfork-indexed";
 
 struct S3ObjectInfo {
   // Without the permission to list the bucket, an absent object gives kDenied too.
@@ -21,6 +23,7 @@ struct S3ObjectInfo {
   std::string etag;
   std::string object_id;  // Empty unless a destination has published the object.
   std::optional<absl::Time> server_time;
+  bool has_index = false;  // Its job publishes one.
 };
 
 using S3ObjectPredicate = std::function<absl::StatusOr<bool>(const S3ObjectInfo&)>;

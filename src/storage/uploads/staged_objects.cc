@@ -54,12 +54,21 @@ absl::StatusOr<bool> StagedObjects::IsOutputReplaced() const {
   return object.state == S3ObjectInfo::kPresent && object.object_id != files_.output().object_id();
 }
 
+absl::StatusOr<bool> StagedObjects::IsIndexOfLaterJob(const std::string& url) const {
+  const proto::StagedFiles::Output& output = files_.output();
+  if (url != output.url() + ".bai" && url != output.url() + ".csi") return false;
+  FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(output.url(), access_));
+  return object.has_index && object.object_id != output.object_id();
+}
+
 absl::Status StagedObjects::RemoveOldIndex(const OldIndex& index) const {
   FF_RETURN_IF_ERROR(AbortDestination(index.backup().destination(), access_));
   const auto may_delete = [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
     if (object.state == S3ObjectInfo::kAbsent) return false;
     if (object.state == S3ObjectInfo::kPresent && index.has_placeholder()) {
-      return object.object_id == GetObjectId(index.placeholder());
+      if (object.object_id != GetObjectId(index.placeholder())) return false;
+      FF_ASSIGN_OR_RETURN(const bool is_of_later_job, IsIndexOfLaterJob(index.url()));
+      return !is_of_later_job;
     }
     FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
     return !is_replaced;
@@ -78,7 +87,9 @@ absl::Status StagedObjects::RemoveConcurrentIndex(const std::string& url) const 
       return false;
     }
     FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
-    return is_replaced == is_own_url;
+    if (!is_own_url || !is_replaced) return !is_own_url && !is_replaced;
+    FF_ASSIGN_OR_RETURN(const bool is_of_later_job, IsIndexOfLaterJob(url));
+    return !is_of_later_job;
   });
 }
 

@@ -41,6 +41,9 @@ class StagedObjects {
   absl::Status CompleteUpload(const Upload& upload, const std::string& condition) const;
   absl::Status CompleteUploadIf(const Upload& upload, const S3ObjectPredicate& may_replace) const;
   absl::Status DeleteIndexIf(const std::string& url, const S3ObjectPredicate& may_delete) const;
+  // Whether a later job has replaced the output, and may be about to publish its index at `url`. It
+  // replaces or deletes whatever this job has left there.
+  absl::StatusOr<bool> IsIndexOfLaterJob(const std::string& url) const;
   absl::Status RemoveOldIndex(const OldIndex& index) const;
   absl::Status RemoveConcurrentIndex(const std::string& url) const;
   absl::Status RestoreOldIndex(const OldIndex& index) const;
