@@ -33,6 +33,18 @@ The two models lost a single thread's locks, gave the clones of `import numpy` o
 
 The start routine is at an offset that glibc exports for debuggers. Without that symbol, the clones keep the ID.
 
+Each clone or task of these runs had a plain run's values. The first two rows are `tests/python/test_threaded_libraries.py`.
+
+| Parent | Process ID | Count |
+|---|---|---|
+| numexpr, Blosc, OpenBLAS, GNU OpenMP, jemalloc with its background threads and a JVM, in one process | Kept | 200 clones |
+| The same under `flockfork map` | Kept | At least 200 tasks |
+| Debian's pandas, with numexpr and OpenBLAS | New, and distinct in each fork | 200 clones |
+| The same with jemalloc, so that each clone ends and restarts OpenBLAS's workers | The same | 200 clones |
+| conda-forge's pandas and SciPy on OpenBLAS 0.3.30, with and without a further handler | The same | 20 clones each |
+
+The builds of PyPI's wheels were not run. None of the 21 libraries on the test machine that import `__register_atfork` and could be loaded caused a refusal beside a second thread.
+
 ## Problem
 
 `RAND_bytes` returned the same bytes in all clones, although it is safe after `fork(2)`. OpenSSL compares

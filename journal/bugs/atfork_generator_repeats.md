@@ -38,3 +38,7 @@ module's imports is not: with no handler running, it would refuse each library t
 `fork_handler_that_defers_its_seed_is_skipped.sh` is an expected failure again.
 
 **Test.** `tests/state/threads/seeding_handlers.c` and `test_fork_handlers_run_or_are_logged` replace the tests named above. Both failed on the old code.
+
+**Review,** by a tester (a model). Under `map`, the first version took a handler that caches the process ID for a generator's. It refused such a program if that had
+threads, and otherwise ran all handlers inside its `open`, where a prepare handler waited for a lock that the program held. Under `map`, only a call of a random function
+counts now, and only such registrations run (`test_tasks_run_no_handler_that_takes_a_lock_of_the_program`, which failed on that version).

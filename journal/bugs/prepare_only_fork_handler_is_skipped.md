@@ -6,8 +6,11 @@ Found by a tester (a model), area `memory`.
 
 **Cause.** The search ignored registrations without a child handler.
 
-**Fix.** The clone runs them. Their parent handler follows, or a lock that such a pair guards would stay locked, which had worked. It does not
-if the module has registered a child handler separately. With `FF_FORK_CALLING_THREAD` they stay skipped: the real `fork(2)` has run them, and its
+**Fix.** The clone runs them. Their parent handler follows, or a lock that such a pair guards would stay locked, which had worked.
+With `FF_FORK_CALLING_THREAD` they stay skipped: the real `fork(2)` has run them, and its
 child still holds their locks.
 
 **Test.** `tests/state/threads/fork_handlers.c`, which failed on the old code.
+
+**Review,** by a tester (a model). The first version omitted the parent handler if the module had any separate child handler, so an unrelated one left
+the lock held. The same test now has that case.

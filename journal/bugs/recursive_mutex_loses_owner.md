@@ -13,6 +13,9 @@ in the lock before the call. The dynamic linker's mutexes are found in its data,
 
 **Cost.** After such a fork, each lock call of the parent and the clones passes through a test and a jump. It was not measured.
 
-**Limit.** A lock keeps its former owner for a call through a pointer of `dlsym`, or from a library that the clone has loaded, until another call has updated it.
+**Limit.** A lock keeps its former owner for a call through a pointer that was set at run time, or from a library that the clone has loaded, until another call has updated it.
 
 **Test.** `tests/state/threads/owned_locks.c`, which failed on the old code.
+
+**Review,** by a tester (a model). The first version redirected `pthread_cond_wait@GLIBC_2.2.5` to the current version, whose layout differs, so the parent
+hung (`old_condition_version.c`). It also missed statically initialized function pointers (`owned_locks.c`). Both tests failed on that version.

@@ -76,7 +76,7 @@ int ChooseCloneModel(uint32_t flags, CloneModel& model) {
 class ForkExchange {
  public:
   ForkExchange(const ff_fork_options& options, const ff_fork_attributes& attributes,
-               const ForkHints& hints, const CloneModel& model)
+               const ForkHints& hints, CloneModel& model)
       : arguments_(MakeForkArguments(options, attributes)),
         clone_hosts_(attributes.clone_hosts),
         fork_function_(attributes.fork_function),
@@ -130,6 +130,7 @@ class ForkExchange {
         return AbandonFork(-ETIMEDOUT, "the fork(2) child timed out; raise timeout_ms");
       }
     } else {
+      if (captures_child) model_.PrepareCaptureChild();
       const ScopedSignalMask signal_mask;
       const ScopedProbeExclusion probe_exclusion;
       AgentRole role = AgentRole::kParent;
@@ -262,7 +263,7 @@ class ForkExchange {
   int (*is_cancelled_)();
   Deadline deadline_;
   const ForkHints& hints_;
-  const CloneModel& model_;
+  CloneModel& model_;
   pid_t replaced_pid_;
   DaemonConnection connection_{GetLocalSocketPath()};
   ForkGrant grant_;

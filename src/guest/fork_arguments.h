@@ -8,7 +8,7 @@
 namespace flockfork::guest {
 
 // With FF_FORK_KEEP_PROCESS_ID, for a program that cannot register a clone hook: if a generator
-// would cause a refusal, the clones get a new ID where that is possible.
+// would cause a refusal, the clones get a new ID where that is possible, and run its fork handlers.
 inline constexpr uint32_t kMayReplaceProcessId = 1U << 30;
 
 // Returns 0, or sets the last error and returns a negative errno value.

@@ -175,3 +175,34 @@ def test_tasks_of_a_position_dependent_program_draw_other_bytes(shared_pool, tmp
     program = compile_source(tmp_path / "program", source, "-fno-pie", "-no-pie", "-l:libcrypto.a")
     tokens = run_tasks(shared_pool, tmp_path, [program])
     assert len(set(tokens)) == len(tokens) == 400
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["", "pthread_create(&thread, NULL, (void*)pause, NULL)", "pthread_atfork(0, 0, read_seed)"],
+    ids=["one_thread", "two_threads", "seeding_handler"],
+)
+def test_tasks_run_no_handler_that_takes_a_lock_of_the_program(shared_pool, tmp_path, statement):
+    source = f"""
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+        pid_t cached_pid;
+        static void lock_log(void) {{ if (pthread_mutex_trylock(&mutex) != 0) abort(); }}
+        static void unlock_log(void) {{ pthread_mutex_unlock(&mutex); }}
+        static void reset_log(void) {{ cached_pid = getpid(), unlock_log(); }}
+        static void read_seed(void) {{ srand(getpid()); }}
+        int main(int argument_count, char** arguments) {{
+          static char line[8192];
+          pthread_t thread;
+          pthread_atfork(lock_log, unlock_log, reset_log);
+          {statement};
+          lock_log();
+          FILE* input = fopen(arguments[1], "r");
+          while (fgets(line, sizeof line, input)) if (*line == '@') fputs(line, stdout);
+        }}
+    """
+    program = compile_source(tmp_path / "program", source)
+    assert run_tasks(shared_pool, tmp_path, [program]) == [f"@{index}" for index in range(400)]

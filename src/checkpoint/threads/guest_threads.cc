@@ -460,7 +460,9 @@ absl::Status GuestThreads::MoveDescriptions(proto::Descriptor& descriptor) {
   // A guest that forks itself has checked that its other threads tolerate the new ID.
   const bool allows_other_threads = hello_.replaced_pid == hello_.pid && hello_.tid == hello_.pid;
   if (hello_.replaced_pid != 0 && !allows_other_threads && descriptor.threads_size() > 1) {
-    return MakeRefusal("a second thread started during the call; repeat the call");
+    return MakeRefusal(
+        "a fork handler has started a thread in the fork(2) child, and no prepare handler ends it; "
+        "use that library only in the clones, or fork without FF_FORK_CALLING_THREAD");
   }
   descriptor.set_parent_pid(hello_.replaced_pid);
   return absl::OkStatus();

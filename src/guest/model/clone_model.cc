@@ -45,10 +45,17 @@ int CloneModel::ChooseModel(uint32_t flags, bool has_clone_hook) {
   if (has_new_process_id_) return 0;
   reports_skipped_handlers_ = !keeps_process_id && !has_clone_hook;
   int error = random_generators_.CollectGenerators(has_clone_hook);
-  if (error == 0 && !has_clone_hook) error = fork_handlers_.RefuseSeedingHandlers();
-  has_new_process_id_ = error == -ENOTSUP && (flags & kMayReplaceProcessId) != 0 &&
-                        has_handler_list && PrepareNewProcessId(flags);
-  return has_new_process_id_ ? 0 : error;
+  const bool is_unmodified = (flags & kMayReplaceProcessId) != 0;
+  if (error == 0 && !has_clone_hook) error = fork_handlers_.RefuseSeedingHandlers(is_unmodified);
+  has_new_process_id_ =
+      error == -ENOTSUP && is_unmodified && has_handler_list && PrepareNewProcessId(flags);
+  if (!has_new_process_id_) return error;
+  fork_handlers_.RemoveHandlersWithoutSeed(blas_pools_);
+  return 0;
+}
+
+void CloneModel::PrepareCaptureChild() {
+  if (has_new_process_id_) fork_handlers_.StopRestartedThreads();
 }
 
 void CloneModel::TransferLocks() const {

@@ -23,6 +23,9 @@ class CloneModel {
 
   bool HasNewProcessId() const { return has_new_process_id_; }
 
+  // In the fork(2) child of FF_FORK_CALLING_THREAD, before its capture.
+  void PrepareCaptureChild();
+
   // In a clone, before it calls the C library or lets a signal handler run.
   void TransferLocks() const;
   // In a clone, before its clone hooks.

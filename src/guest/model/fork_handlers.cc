@@ -98,13 +98,17 @@ int SearchModule(dl_phdr_info* module, size_t /*size*/, void* result) {
   return 0;
 }
 
-// Most modules import these functions, so only the code of the handler counts. `has_prepare` is
-// true for the child handler of a registration with a separate prepare handler.
-bool ObtainsSeed(const LoadedModule& module, void (*handler)(), bool has_prepare) {
+// Most modules import these functions, so only the code of the handler counts.
+bool CallsRandomFunction(const LoadedModule& module, void (*handler)()) {
   constexpr std::string_view kRandomNames[] = {
       "getrandom",      "getentropy", "arc4random",
       "arc4random_buf", "RAND_bytes", "srand",
       "srandom",        "srand48",    "_ZNSt13random_device9_M_getvalEv"};
+  return CallsImportedFunction(module, handler, kRandomNames);
+}
+
+// `has_prepare` is true if the child handler `handler` has a separate prepare handler.
+bool MaySeedFromIdOrClock(const LoadedModule& module, void (*handler)(), bool has_prepare) {
   constexpr std::string_view kProcessIdNames[] = {"getpid"};
   // The last is also the clock of statistics.
   constexpr std::string_view kClockNames[] = {
@@ -112,14 +116,13 @@ bool ObtainsSeed(const LoadedModule& module, void (*handler)(), bool has_prepare
   const auto calls_any = [&](std::span<const std::string_view> names) {
     return CallsImportedFunction(module, handler, names);
   };
-  if (calls_any(kRandomNames)) return true;
-  if (module.IsProgram() && has_prepare) {
-    return calls_any(kProcessIdNames) || calls_any(std::span(kClockNames).first(3));
-  }
-  // Any other handler that reads only the ID or only a clock mostly caches it. LLVM's OpenMP reads
-  // both to name its registration.
-  return calls_any(kProcessIdNames) && calls_any(kClockNames) &&
-         module.FindConstant("OMP_NUM_THREADS") == nullptr;
+  // Any other handler that reads only the ID or only a clock mostly caches it.
+  const bool is_match =
+      module.IsProgram() && has_prepare
+          ? calls_any(kProcessIdNames) || calls_any(std::span(kClockNames).first(3))
+          : calls_any(kProcessIdNames) && calls_any(kClockNames);
+  // LLVM's OpenMP reads both to name its registration.
+  return is_match && module.FindConstant("OMP_NUM_THREADS") == nullptr;
 }
 
 }  // namespace
@@ -136,23 +139,16 @@ bool ForkHandlers::CollectHandlers() {
     handlers_.get()[handler_count_++] = {entry.prepare, entry.parent, entry.child,
                                          entry.module_handle};
   }
-  // Without a child handler, only the parent handler releases what the prepare handler has locked,
-  // unless the module has registered its child handler separately.
+  // Without a child handler, only the parent handler releases what a prepare handler has locked.
   for (Handler& handler : GetHandlers()) {
-    const auto is_separate_child_handler = [&](const Handler& other) {
-      return other.module_handle == handler.module_handle && other.prepare == nullptr &&
-             other.child != nullptr;
-    };
     const auto is_separate_prepare_handler = [&](const Handler& other) {
       return other.module_handle == handler.module_handle && other.prepare != nullptr &&
              other.parent == nullptr && other.child == nullptr;
     };
-    const bool has_prepare = handler.prepare != nullptr ||
-                             std::ranges::any_of(GetHandlers(), is_separate_prepare_handler);
-    if (handler.child != nullptr || !has_prepare ||
-        std::ranges::any_of(GetHandlers(), is_separate_child_handler)) {
-      handler.parent = nullptr;
-    }
+    handler.runs_parent_in_clone =
+        handler.child == nullptr && handler.parent != nullptr &&
+        (handler.prepare != nullptr ||
+         std::ranges::any_of(GetHandlers(), is_separate_prepare_handler));
   }
   return true;
 }
@@ -160,6 +156,37 @@ bool ForkHandlers::CollectHandlers() {
 void ForkHandlers::RemoveHandlersWithoutChild() {
   for (Handler& handler : GetHandlers()) {
     if (handler.child == nullptr) handler = {};
+  }
+}
+
+void ForkHandlers::RemoveHandlersWithoutSeed(const BlasPools& pools) {
+  VisitModules([&](const LoadedModule& module) {
+    for (Handler& handler : GetHandlers()) {
+      handler.is_seeding |= module.ContainsAddress(reinterpret_cast<void*>(handler.child)) &&
+                            CallsRandomFunction(module, handler.child);
+    }
+  });
+  for (Handler& handler : GetHandlers()) {
+    if (!handler.is_seeding && !pools.ContainsAddress(reinterpret_cast<void*>(handler.prepare))) {
+      handler = {};
+    }
+  }
+}
+
+void ForkHandlers::StopRestartedThreads() {
+  const std::span handlers = GetHandlers();
+  int thread_count = handlers.empty() ? 1 : CountThreads();
+  for (auto handler = handlers.rbegin(); handler != handlers.rend() && thread_count > 1;
+       ++handler) {
+    if (handler->prepare == nullptr) continue;
+    handler->prepare();
+    const int previous_count = std::exchange(thread_count, CountThreads());
+    if (thread_count < previous_count) {
+      handler->prepare = nullptr;
+    } else {  // It can have locked the allocator.
+      (handler->parent != nullptr ? handler->parent : handler->child)();
+      thread_count = CountThreads();
+    }
   }
 }
 
@@ -180,19 +207,20 @@ void ForkHandlers::RunHandlers() const {
     if (handler->prepare != nullptr) handler->prepare();
   }
   for (const Handler& handler : handlers) {
-    if (handler.parent != nullptr) handler.parent();
+    if (handler.runs_parent_in_clone) handler.parent();
     if (handler.child != nullptr) handler.child();
   }
 }
 
-int ForkHandlers::RefuseSeedingHandlers() const {
+int ForkHandlers::RefuseSeedingHandlers(bool needs_random_call) const {
   if (handler_count_ == 0) return 0;
   int error = 0;
   VisitModules([&](const LoadedModule& module) {
     for (const Handler& handler : GetHandlers()) {
       const bool has_prepare = handler.prepare != nullptr && handler.prepare != handler.child;
-      if (error != 0 || !module.ContainsAddress(reinterpret_cast<void*>(handler.child)) ||
-          !ObtainsSeed(module, handler.child, has_prepare)) {
+      if (error != 0 || !module.ContainsAddress(reinterpret_cast<void*>(handler.child))) continue;
+      if (!CallsRandomFunction(module, handler.child) &&
+          (needs_random_call || !MaySeedFromIdOrClock(module, handler.child, has_prepare))) {
         continue;
       }
       error = SetLastError(

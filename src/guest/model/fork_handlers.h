@@ -18,6 +18,14 @@ class ForkHandlers {
   // For the clones of a fork(2) child, which still holds any lock that such a handler has taken.
   void RemoveHandlersWithoutChild();
 
+  // For a program that expects no fork, and can hold the lock that a prepare handler takes. Keeps
+  // the registrations of `pools`, and those whose child handler calls a random function.
+  void RemoveHandlersWithoutSeed(const BlasPools& pools);
+
+  // In a fork(2) child, after RemoveHandlersWithoutChild. If a child handler has started threads,
+  // ends them by its prepare handler, which the clones then skip.
+  void StopRestartedThreads();
+
   // Makes the handlers of `pools` end their workers before any other handler runs. Returns false,
   // and removes them, if there is no other.
   bool StopWorkersFirst(const BlasPools& pools);
@@ -26,17 +34,20 @@ class ForkHandlers {
   // order of fork(2).
   void RunHandlers() const;
 
-  // For clones that run no handler. Returns -ENOTSUP if the code of one obtains a seed.
-  int RefuseSeedingHandlers() const;
+  // For clones that run no handler. Returns -ENOTSUP if the code of one obtains a seed. With
+  // `needs_random_call`, a read of the process ID or of a clock does not count.
+  int RefuseSeedingHandlers(bool needs_random_call) const;
   // In such a clone. Names the modules of the child handlers on standard error.
   void ReportSkippedHandlers() const;
 
  private:
   struct Handler {
     void (*prepare)();
-    void (*parent)();  // Null, unless it runs in place of a child handler.
+    void (*parent)();
     void (*child)();
     void* module_handle;
+    bool runs_parent_in_clone;
+    bool is_seeding;
   };
 
   std::span<Handler> GetHandlers() const { return {handlers_.get(), handler_count_}; }

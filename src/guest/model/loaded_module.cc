@@ -163,16 +163,34 @@ const char* LoadedModule::FindConstant(std::string_view text) const {
 LoadedModule::Import LoadedModule::DescribeImport(const Elf64_Rela& relocation) const {
   const uint32_t type = ELF64_R_TYPE(relocation.r_info);
   const uint32_t index = ELF64_R_SYM(relocation.r_info);
-  const bool is_address = type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT;
+  const bool is_variable = type == R_X86_64_64 && relocation.r_addend == 0 && index != 0 &&
+                           relocation.r_offset % alignof(uintptr_t) == 0;
+  const bool is_address = type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT || is_variable;
   if (!is_address || symbols_[index].st_shndx != SHN_UNDEF) return {};
   return {strings_ + symbols_[index].st_name,
-          reinterpret_cast<uintptr_t*>(base_address_ + relocation.r_offset),
-          versions_ != nullptr && versions_[index] > VER_NDX_GLOBAL};
+          reinterpret_cast<uintptr_t*>(base_address_ + relocation.r_offset), is_variable,
+          versions_ != nullptr ? versions_[index] : Elf64_Versym{VER_NDX_GLOBAL}};
+}
+
+std::string_view LoadedModule::GetVersionName(const Import& import) const {
+  const char* library = GetDynamicTable<char>(DT_VERNEED);
+  for (uintptr_t count = GetDynamicValue(DT_VERNEEDNUM); count > 0; --count) {
+    const auto& header = *reinterpret_cast<const Elf64_Verneed*>(library);
+    const char* entry = library + header.vn_aux;
+    for (int index = 0; index < header.vn_cnt; ++index) {
+      const auto& version = *reinterpret_cast<const Elf64_Vernaux*>(entry);
+      if (version.vna_other == import.version_index) return strings_ + version.vna_name;
+      entry += version.vna_next;
+    }
+    library += header.vn_next;
+  }
+  return {};
 }
 
 bool LoadedModule::RedirectImport(uintptr_t* slot, uintptr_t function) const {
   const std::atomic_ref target(*slot);
   if (target == function) return true;
+  if ((FindSegment(PT_LOAD, slot)->p_flags & PF_W) == 0) return false;
   char* const page =
       reinterpret_cast<char*>(RoundDown(reinterpret_cast<uintptr_t>(slot), kPageSize));
   // The dynamic linker has protected each page that ends in that segment.

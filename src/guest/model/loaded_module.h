@@ -21,8 +21,9 @@ class LoadedModule {
  public:
   struct Import {
     const char* name;
-    uintptr_t* slot;  // An entry of the global offset table.
-    bool has_version;
+    uintptr_t* slot;
+    bool is_variable;  // Otherwise `slot` is an entry of the global offset table.
+    Elf64_Versym version_index;
   };
 
   explicit LoadedModule(const dl_phdr_info& module);
@@ -63,6 +64,9 @@ class LoadedModule {
       }
     }
   }
+
+  // Returns an empty name for an import without a version.
+  std::string_view GetVersionName(const Import& import) const;
 
   // Makes the module call `function` through `slot`. Returns false if that cannot be written.
   bool RedirectImport(uintptr_t* slot, uintptr_t function) const;

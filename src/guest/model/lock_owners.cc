@@ -98,15 +98,27 @@ constexpr LockFunction kLockFunctions[] = {
     {"cnd_wait", GetWrapper<cnd_wait>},
     {"cnd_timedwait", GetWrapper<cnd_timedwait>}};
 
+// Whether `address` is the C library's function `name`. The program can have changed a variable.
+bool IsLibraryFunction(uintptr_t address, std::string_view name) {
+  bool is_match = false;
+  VisitModules([&](const LoadedModule& module) {
+    is_match |= module.GetSoname() == LIBC_SO &&
+                reinterpret_cast<uintptr_t>(module.FindSymbol(name)) == address;
+  });
+  return is_match;
+}
+
 void RedirectLockFunctions(const LoadedModule& module) {
   module.VisitImports([&](const LoadedModule::Import& import) {
     const std::string_view name = import.name;
     const auto* function = std::ranges::find(kLockFunctions, name, &LockFunction::name);
-    // An import without a version gets the oldest one, whose pthread_cond_t has another layout.
-    if (function == std::end(kLockFunctions) ||
-        (!import.has_version && name.starts_with("pthread_cond_"))) {
+    if (function == std::end(kLockFunctions)) return;
+    // The oldest version, which an import without one gets too, has another pthread_cond_t.
+    if (const std::string_view version = module.GetVersionName(import);
+        name.starts_with("pthread_cond_") && (version.empty() || version == "GLIBC_2.2.5")) {
       return;
     }
+    if (import.is_variable && !IsLibraryFunction(*import.slot, name)) return;
     module.RedirectImport(import.slot, function->get_wrapper());
   });
 }

@@ -83,6 +83,24 @@ const void* ReadStartRoutine(uintptr_t robust_list_address) {
   return routine;
 }
 
+// Calls `visit(task_directory_fd, tid)` for each thread that has not exited, until that returns
+// false. Returns false without procfs.
+template <typename Visitor>
+bool VisitThreads(Visitor visit) {
+  const UniqueFd directory(open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  alignas(dirent64) char bytes[1024];
+  for (ssize_t size_bytes = 0;
+       (size_bytes = getdents64(directory.Get(), bytes, sizeof bytes)) > 0;) {
+    for (ssize_t offset = 0; offset < size_bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(bytes + offset);
+      offset += entry->d_reclen;
+      if (entry->d_name[0] == '.' || ReadThreadState(directory.Get(), entry->d_name) == 0) continue;
+      if (!visit(directory.Get(), entry->d_name)) return true;
+    }
+  }
+  return directory.IsValid();
+}
+
 bool IsBlasWorker(int task_directory_fd, const char* tid_text, const BlasPools& pools) {
   constexpr int kThreadStartTimeoutMs = 1000;
   if (pools.IsEmpty()) return false;
@@ -125,19 +143,20 @@ void BlasPools::RestartWorkers() const {
   }
 }
 
+int CountThreads() {
+  int thread_count = 0;
+  VisitThreads([&](int /*task_directory_fd*/, const char* /*tid*/) { return ++thread_count > 0; });
+  return std::max(thread_count, 1);
+}
+
 OtherThreads ClassifyOtherThreads(const BlasPools& pools) {
-  DIR* const directory = opendir("/proc/self/task");
-  if (directory == nullptr) {
-    return __libc_single_threaded != 0 ? OtherThreads::kNone : OtherThreads::kAny;
-  }
   int worker_count = 0;
   int user_thread_count = 0;  // With the calling one.
-  for (const dirent* entry = nullptr;
-       user_thread_count < 2 && (entry = readdir(directory)) != nullptr;) {
-    if (entry->d_name[0] == '.' || ReadThreadState(dirfd(directory), entry->d_name) == 0) continue;
-    ++(IsBlasWorker(dirfd(directory), entry->d_name, pools) ? worker_count : user_thread_count);
-  }
-  closedir(directory);
+  const bool is_listed = VisitThreads([&](int task_directory_fd, const char* tid) {
+    ++(IsBlasWorker(task_directory_fd, tid, pools) ? worker_count : user_thread_count);
+    return user_thread_count < 2;
+  });
+  if (!is_listed) return __libc_single_threaded != 0 ? OtherThreads::kNone : OtherThreads::kAny;
   if (user_thread_count != 1) return OtherThreads::kAny;
   if (worker_count == 0) return OtherThreads::kNone;
   return gettid() == getpid() ? OtherThreads::kBlasWorkers : OtherThreads::kAny;

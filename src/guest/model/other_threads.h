@@ -34,6 +34,10 @@ class BlasPools {
   size_t pool_count_ = 0;
 };
 
+// Returns the number of the process's threads that have not exited, or 1 without procfs. It does
+// not allocate, so a prepare handler may have locked the allocator.
+int CountThreads();
+
 enum class OtherThreads { kNone, kBlasWorkers, kAny };
 
 // Classifies the process's threads other than the calling one.

@@ -35,7 +35,7 @@ pid_t GetAliasForGenerator() {
 template <typename Visitor>
 void VisitGetpidSlots(const LoadedModule& module, Visitor visit) {
   module.VisitImports([&](const LoadedModule::Import& import) {
-    if (std::string_view(import.name) == "getpid") visit(import.slot);
+    if (!import.is_variable && std::string_view(import.name) == "getpid") visit(import.slot);
   });
 }
 

@@ -26,12 +26,13 @@ static void verify(bool is_clone) {
 
 static void* wait_for_signal(void* argument) { return pause() == 0 ? argument : NULL; }
 
-static void verify_calls(bool is_clone) { EXPECT(strcmp(calls, is_clone ? "DDd" : "") == 0); }
+static void verify_calls(bool is_clone) { EXPECT(strcmp(calls, is_clone ? "DDda" : "") == 0); }
 
 /* The parent handler replaces an absent child handler, or a lock would stay locked. */
 static void fork_without_child_handlers(void) {
   pthread_atfork(prepare_without_child, finish_without_child, NULL);
   pthread_atfork(prepare_without_child, NULL, NULL);
+  pthread_atfork(NULL, NULL, finish_first);
   fork_and_verify(verify_calls);
 }
 

@@ -15,6 +15,7 @@ typedef struct {
 static lock_set* sets; /* A clone leaves the second untouched until its nested fork. */
 static pid_t parent_pid;
 static atomic_int waiter_tid;
+static int (*volatile unlock_function)(pthread_rwlock_t*) = pthread_rwlock_unlock;
 
 static void acquire_locks(lock_set* set) {
   for (int index = 0; index < kMutexCount; ++index) {
@@ -53,7 +54,7 @@ static void verify_locks(lock_set* set) {
     EXPECT(pthread_mutex_unlock(&set->mutexes[index]) == 0);
   }
   EXPECT(pthread_join(waiter, NULL) == 0);
-  EXPECT(pthread_rwlock_unlock(&set->rwlock) == 0 && pthread_rwlock_trywrlock(&set->rwlock) == 0);
+  EXPECT(unlock_function(&set->rwlock) == 0 && pthread_rwlock_trywrlock(&set->rwlock) == 0);
   EXPECT(mtx_unlock(&set->standard_mutex) == thrd_success);
 }
 
