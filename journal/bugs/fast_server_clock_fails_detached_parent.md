@@ -18,3 +18,6 @@ A margin would let real updates pass. The latest time that the capture sees on a
 
 **Open** for other files: `tests/known_bugs/jobs/fast_server_clock_fails_detached_parent.sh`. Such a file is still judged by its time. It is refused if its age at the capture was below the server's lead, and an older replacement passes. A client that
 may not write cannot tell the first case from an update just after the capture.
+
+Two deletions are exempt. An existing test showed that users withdraw empty marker files between jobs. A reviewer (a model) showed that Python looks up a loaded script for each warning
+(`test_task_warns_after_the_script_of_its_detached_parent_is_deleted`).

@@ -20,3 +20,6 @@ The package lists of dpkg would miss what `pip` has installed.
 for each directory, 20,000 there, or walks again after a minute if it cannot get them. One differing file makes the host depend on the parent's host for all of `/usr`.
 
 If the parent's host is lost before it has given its digest, the packages alone decide, after 5 s. A change while a clone runs reaches it, as it reaches a `fork(2)` child.
+
+A reviewer (a model) found that the first version waited 500 ms for the walk in each query. Equal queries run in turn, so of ten hosts most took the parent's for lost, and used their own
+`/usr`. The query now returns at once (`test_hosts_that_wait_for_the_walk_of_usr_do_not_take_the_parent_host_for_lost`).

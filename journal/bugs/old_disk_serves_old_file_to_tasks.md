@@ -8,17 +8,20 @@ capture.
 **Cause.** A file counts as unchanged if it is older than the capture, and the image knows only the files that a task has read.
 
 **Fix.** The image stores the listings, with all versions, below the directories of the arguments and the working directory, breadth first and up to 4,096
-entries. An older or deleted file there, or a swapped directory, fails the attempt. So does any directory whose change time has decreased.
+entries. An older or deleted file there, or a swapped directory, fails the attempt.
 
 **Test.** `test_old_copy_of_a_disk_gives_no_old_file` and `test_deleted_and_older_files_below_the_working_directory_are_noticed`.
 
 **Cost.** Up to about 0.5 MB in the image. A file that is created in those directories after the capture is absent, where its open used to fail the attempt.
+A task that appends to an earlier output there fails if that was deleted after the capture, since the overlay copies it first (`deleted_old_output_fails_detached_parent.sh`, an expected
+failure from a reviewer, a model). The view cannot tell that copy from a read, and the wrong answers were worse.
 
 **Open** for a file elsewhere that was overwritten in place: `tests/known_bugs/scripts/old_disk_serves_old_file_to_tasks.sh`.
 
 | Option | Why it fails |
 |---|---|
 | [Compare each mount's root](replaced_origin_serves_other_files.md) | Tried. The copy has the same root |
+| Fail in a directory whose change time has decreased | Built, and removed after a reviewer (a model) showed that a power cut before the journal's commit does the same to intact files |
 | The versions of all files | A walk of 262,000 files took 9 s, and a data volume has many more |
 | The generation of Btrfs, or ext4's written bytes | The old copy's counter passes the recorded value after some use |
 | A marker that each capture writes to each volume | Changes the users' volumes, and is impossible on a read-only mount |

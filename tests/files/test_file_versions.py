@@ -1,5 +1,6 @@
 """The tasks of a job read one version of each file, on hosts that share no root directory."""
 
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -148,6 +149,32 @@ def test_clones_get_the_parent_version_of_a_file_deep_in_usr(run_pool):
         pid = (view.pool.directory / "host1/pid").read_text().strip()
         view.run_program("nsenter", "-t", pid, "-m", "sed", "-i", "y/a/b/", path)
         assert read_in_clone() == [expected, True]
+
+
+def test_hosts_that_wait_for_the_walk_of_usr_do_not_take_the_parent_host_for_lost(run_pool):
+    path = "/usr/share/common-licenses/BSD"
+    # The walk of host0 blocks at the open of this file, until the lease on it is released.
+    mount_script = f"""case "$0" in */host0) mkdir -p "$0/edits{Path(path).parent}"
+        echo edited >"$0/edits{path}"; echo $$ >"$0/pid"
+        mount -t overlay -o ro,lowerdir="$0/edits/usr:/usr" overlay /usr; esac"""
+    with run_view_pool(run_pool, 11) as view:
+        assign_boot_ids(view.pool, 11, mount_script)
+        directory = view.pool.directory / "host0"
+        pid = (directory / "pid").read_text().strip()
+        prefix = ["nsenter", "-t", pid, "-m", "env", f"--chdir={view.directory}"]
+        script = f"""import fcntl, os, signal, time
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(fd := os.open("{directory}/edits{path}", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+while fcntl.fcntl(fd, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
+    time.sleep(0.02)
+time.sleep(8)  # Longer than a host waits for a silent source."""
+        with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as holder:
+            holder.stdout.readline()
+            with view.start_fork(clone_count=10, prefix=prefix) as fork:
+                expression = f"Path({path!r}).read_text()"
+                texts = {fork.evaluate(expression, clone_id) for clone_id in range(1, 11)}
+        assert texts == {"edited\n"}
 
 
 def test_tasks_get_the_packages_of_the_parent_after_an_upgrade_of_their_host(run_pool):

@@ -134,3 +134,16 @@ def test_detached_parent_gets_no_older_or_deleted_file(shared_pool, tmp_path, ch
         shared_pool.run_command("remove-parent", tmp_path.name)
     assert result.returncode == 1 and "data/label" in result.stderr
     assert "since the program was detached" in result.stderr
+
+
+def test_task_warns_after_the_script_of_its_detached_parent_is_deleted(shared_pool, tmp_path):
+    (tmp_path / "reads.fa").write_text(">read\nA\n")
+    script = SCRIPT.format(expression="__import__('warnings').warn('short read')")
+    (tmp_path / "program.py").write_text(script)
+    program = [sys.executable, "program.py", "{}"]
+    shared_pool.run_command("serve", tmp_path.name, "--detach", "--", *program, cwd=tmp_path)
+    (tmp_path / "program.py").unlink()
+    command = [*MAP, f"--parent={tmp_path.name}", f"--input={tmp_path}/reads.fa"]
+    result = shared_pool.run_command(*command, check=False)
+    shared_pool.run_command("remove-parent", tmp_path.name)
+    assert result.stdout == "None\n", result.stderr

@@ -154,15 +154,22 @@ def test_old_copy_of_a_disk_gives_no_old_file(run_pool, tmp_path):
 
         run_script(
             """truncate -s 16M current.img; mkfs.ext4 -q -I 256 current.img; mkdir disk
-            mount current.img disk; mkdir disk/tables; echo GRCh37 >disk/tables/build; umount disk
-            cp current.img old.img; mount current.img disk; echo GRCh38 >disk/tables/build"""
+            mount current.img disk; mkdir disk/tables disk/other; echo GRCh37 >disk/tables/build
+            echo intact >disk/other/file; umount disk
+            cp current.img old.img; mount current.img disk; echo GRCh38 >disk/tables/build
+            touch disk/other/log"""
         )
-        run_script('cd /; "$@"', view.pool.flockfork_path, *SERVE, tmp_path / "disk")
+        serve = [view.pool.flockfork_path, *SERVE, tmp_path / "disk/tables/build"]
+        run_script('mkdir job; cd job; "$@"', *serve)
         run_script("umount -l disk; mount old.img disk")
         options = ["--parent=files", "--clones=1", "--clone-hosts=host2", "--output=-"]
         job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
         output, errors = job.communicate(f">{tmp_path}/disk/tables/build\nA\n", timeout=120)
         assert output == "" and "/build, or a directory above it, has changed" in errors
+        # A power cut can lose a directory's last change in the same way.
+        job = view.start_flockfork("map", *options, "--allow-split-dependence", "--input=-")
+        output, errors = job.communicate(f">{tmp_path}/disk/other/file\nA\n", timeout=120)
+        assert output == "intact\n", errors
 
 
 def test_host_of_the_parent_can_get_a_new_name(detached_view):

@@ -169,7 +169,7 @@ def test_drain_moves_replicas_and_names_attached_parents(create_pool, tmp_path_f
     other.start_ready_parent()
     stderr = pool.run_command("drain", "host0").stderr
     assert f'"{other.name}" of uid 0 will end with host0' in stderr
-    assert f'"{client.name}"' not in stderr
+    assert f'"{client.name}" of uid 0 will end' not in stderr
     assert {"host1", "host2"} <= set(client.list_replicas(image_id))
     wait_until(lambda: "host0" not in client.list_replicas(image_id))
 

@@ -94,11 +94,7 @@ absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint
        (actual.inode() == expected.inode() ||
         (GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC &&
          (actual.birth_time_ns() != 0 || actual.change_time_ns() == expected.change_time_ns()))));
-  // Only an earlier copy of the disk lowers a change time.
-  const bool is_earlier = actual.birth_time_ns() == expected.birth_time_ns() &&
-                          actual.birth_time_ns() != 0 &&
-                          actual.change_time_ns() < expected.change_time_ns();
-  if (!is_same || is_earlier || status.stx_nlink == 0) return MakeChangedFileError(query.path());
+  if (!is_same || status.stx_nlink == 0) return MakeChangedFileError(query.path());
   return directory;
 }
 

@@ -24,7 +24,6 @@ namespace {
 
 constexpr int kMaxReaderCount = 8;
 constexpr Duration kQueryTimeout = 30s;
-constexpr Duration kSystemWalkTimeout = 500ms;
 constexpr size_t kMaxResultBytes = size_t{60} << 20;
 
 proto::FileReaderSetup DescribeParent(const proto::Descriptor& descriptor) {
@@ -194,8 +193,9 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
     return result;
   }
   if (query.kind() == proto::FileQuery::SYSTEM_FILES) {
-    const std::optional<std::string> digest = SystemFiles::GetInstance().WaitForDigest(
-        Clock::now() + kSystemWalkTimeout, roots_->fork_time_ns);
+    // Equal queries run one after another, so a wait would make this host look lost.
+    const std::optional<std::string> digest =
+        SystemFiles::GetInstance().WaitForDigest(Clock::now(), roots_->fork_time_ns);
     // Unlike Unavailable, this ends the client's call, and shows that this host is up.
     if (!digest.has_value()) return absl::OutOfRangeError("the walk of /usr has not ended");
     result.mutable_answer()->set_digest(*digest);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include "base/installation.h"
 #include "base/random.h"
 #include "files/disk_space_watch.h"
@@ -20,6 +22,7 @@ constexpr Duration kStartupLogTimeout = 1s;
 // Until both walks of /usr have ended, it is served.
 constexpr Duration kSystemWalkTimeout = 20s;
 constexpr Duration kSystemQueryTimeout = 5s;
+constexpr Duration kSystemQueryInterval = 250ms;
 constexpr const char* kShimNames[] = {"libflockfork_map.so", "libflockfork.so.0",
                                       "libflockfork_huge_pages.so", "flockfork"};
 
@@ -96,7 +99,7 @@ bool FileView::HasSameSystemFiles(TimePoint deadline) {
   own_files.WaitForDigest(start_time);
   proto::FileQuery query;
   query.set_kind(proto::FileQuery::SYSTEM_FILES);
-  while (!is_source_silent_) {
+  while (!is_source_silent_ || client_.GetAnswers().FindAnswer(query) != nullptr) {
     const TimePoint silence_time = Clock::now() + kSystemQueryTimeout;
     const auto result = client_.FetchResult(
         query, [&] { return Clock::now() >= std::min(silence_time, deadline); });
@@ -105,7 +108,8 @@ bool FileView::HasSameSystemFiles(TimePoint deadline) {
       return !digest.empty() && digest == own_files.WaitForDigest(deadline);
     }
     is_source_silent_ = !absl::IsOutOfRange(result.status());
-    if (Clock::now() >= deadline) break;
+    if (is_source_silent_ || Clock::now() + kSystemQueryInterval >= deadline) break;
+    std::this_thread::sleep_for(kSystemQueryInterval);
   }
   // No host could serve /usr either.
   return is_source_silent_;

@@ -62,9 +62,11 @@ absl::Status ReadFileVersions::CompareWithCapture(const File& file, const std::s
   }
   const auto entry = captured_files_.find(file.path());
   // An empty file is a signal to the program, which its user can withdraw between two jobs.
+  // Python looks up the source of a loaded module for each warning.
   const bool has_other_version =
       entry != captured_files_.end() &&
-      ((file.use() == ReadFile::MISSING && entry->second.size_bytes() != 0) ||
+      ((file.use() == ReadFile::MISSING && entry->second.size_bytes() != 0 &&
+        !file.path().ends_with(".py")) ||
        (file.use() == ReadFile::READ && !HaveOneSizeAndTime(entry->second, file)));
   // A file server's clock can be ahead of the capture's.
   const auto is_same_version = [&](const proto::ProgramDescription::CapturedFile& captured) {

@@ -2,6 +2,8 @@
 # Defect: the disk of data_directory is full between two of the daemon's samples, while a task writes a collected file
 #   and ignores the error. The job succeeds with a short file. A run has the defect only by chance.
 # Expected: the whole file, or a failure that names the full disk.
+# Symptom: size: expected 262144, actual \d+
+# Race: the fill must fall between two samples.
 . "$(dirname "$0")/../setup.sh" --hosts 2 --disk-mib 32 --set min_free_disk_mib=1
 cat >program.py <<'PYTHON'
 import contextlib, os, sys, time

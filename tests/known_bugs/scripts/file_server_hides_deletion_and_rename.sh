@@ -2,6 +2,7 @@
 # Defect: on a served file server, a file is deleted after the fork, and a directory is swapped for an older one that
 #   then gets a new entry. One clone finds the file absent, and another reads the other directory's file.
 # Expected: each reads the bytes of the fork instant, or its attempt fails and names the change.
+# Symptom: actual absent older
 mirror_path=$(realpath "$(dirname "$0")/../../files/mirror_file_system.py")
 . "$(dirname "$0")/../setup.sh" --hosts 3
 mkdir -p server export/{optional,current,backup} || exit 2

@@ -2,6 +2,8 @@
 # Defect: the children of a clone wait in lookups of served files while the daemon and then the clone's init process are
 #   killed. The kernel fails the lookups before it kills the children. A run has the defect only by chance.
 # Expected: no child sees an error. The control lets init end the clone.
+# Symptom: children with an error: expected 0, actual [1-9]
+# Race: a child must run before the kernel has killed it.
 . "$(dirname "$0")/../setup.sh" --hosts 2 --host-directory local --set standby=false
 cat >parent.py <<'PYTHON'
 import flockfork, mmap, os, time

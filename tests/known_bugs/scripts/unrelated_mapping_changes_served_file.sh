@@ -2,6 +2,8 @@
 # Defect: a process outside the parent's tree has a served file mapped, and writes a dirty page again after the fork.
 #   That sets no timestamp, so the clone reads the later byte.
 # Expected: it reads the byte of the fork instant, or its attempt fails and names the change.
+# Symptom: byte: expected 1, actual 2
+# Race: a writeback between the two writes makes the second set the timestamps.
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set files.serve_all_mounts=true
 mkdir data && printf 0 >data/table && mkfifo requests replies || exit 2
 cat >writer.py <<'PYTHON'

@@ -2,6 +2,7 @@
 # Defect: an attached parent opens its table with mode r+ and only reads it. Another process rewrites the table before
 #   the fork point. Jobs succeed with the earlier contents.
 # Expected: the job is refused, as for a file that the program has opened for reading.
+# Symptom: label: expected new, actual old
 . "$(dirname "$0")/../setup.sh" --hosts 2
 echo old >table || exit 2
 cat >program.py <<'PYTHON'
