@@ -31,8 +31,9 @@ outcome of each. Several of the changes were right about one race, and dropped t
 Twenty episodes of five profiles, with four seeds, had five `unknown` forks and 13 failures by a storage fault, and the stricter rules accepted all of them.
 
 Two of their four `detached-mixed` episodes reported a leaked image, as the old rule would have. In both, a job's host had been killed, and its pin had a lease of 3 minutes,
-while the audit waits for 1. The first idea, to allow one image for each failed call, would have kept that false alarm. After an episode with faults,
-the audit now revokes those leases, and then allows no copy at all.
+while the audit waits for 1. The first idea, to allow one image for each failed call, would have kept that false alarm. The audit now
+revokes at most one such lease for each fault that hit a running command's own host or etcd, and then allows no copy at all. A first version revoked all of them after any fault, which
+by a tester's (a model's) reading could hide a pin that a live daemon leaks.
 
 ## Unchanged
 

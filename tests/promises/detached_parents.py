@@ -16,6 +16,7 @@ from promises.map_scenarios import draw_resident_scenario
 from promises.resources import CLEANUP_SECONDS
 
 PIN_PREFIX = "/flockfork/stored-images/pins/"
+PIN_REMOVAL_SECONDS = 3
 
 
 def run_detached_parent_job(
@@ -27,12 +28,28 @@ def run_detached_parent_job(
     client.run_map_job(job, scenario.apply_request(request), host)
 
 
-def _expire_process_pins(pool: LocalPool) -> None:
-    """A pin whose daemon a fault has ended or cut off would keep its image for 3 minutes."""
-    listing = json.loads(pool.run_etcdctl("store0", "get", PIN_PREFIX, "--prefix", "-w", "json"))
-    for pin in listing.get("kvs", []):
-        if "lease" in pin:
-            pool.run_etcdctl("store0", "lease", "revoke", f"{pin['lease']:x}", check=False)
+def count_possibly_lost_pins(history: History) -> int:
+    """Each fault of a command's own host or of etcd can keep its daemon from removing its pin."""
+    pin_count = 0
+    for start in history.find_events("job_start"):
+        end = history.find_event("job_exit", job=start["job"]) or {"time": math.inf}
+        times = (start["time"], end["time"] + PIN_REMOVAL_SECONDS)
+        pin_count += len(history.faults.list_faults(*times, [start["host"]]))
+        pin_count += history.faults.is_store_delayed(*times)
+    return pin_count
+
+
+def _expire_lost_pins(pool: LocalPool, max_pin_count: int) -> None:
+    """Such a pin would keep its image for 3 minutes. Any further pin stays, and causes a leak."""
+
+    def list_leases() -> list[int]:
+        listing = pool.run_etcdctl("store0", "get", PIN_PREFIX, "--prefix", "-w", "json")
+        return [pin["lease"] for pin in json.loads(listing).get("kvs", []) if "lease" in pin]
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: len(list_leases()) <= max_pin_count, CLEANUP_SECONDS)
+    for lease in list_leases()[:max_pin_count]:
+        pool.run_etcdctl("store0", "lease", "revoke", f"{lease:x}", check=False)
 
 
 def audit_detached_parents(
@@ -42,8 +59,7 @@ def audit_detached_parents(
     history = History(read_events(client.history_directory))
     if not history.find_events("detach"):
         return
-    if history.faults.list_faults(0, math.inf):
-        _expire_process_pins(pool)
+    _expire_lost_pins(pool, count_possibly_lost_pins(history))
 
     def have_two_replicas() -> bool:
         rows = client.read_listing("parents")

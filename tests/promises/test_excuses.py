@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from promises.detached_parents import count_possibly_lost_pins
 from promises.history import SINGLE_JOB_USER_IDS, History
 from promises.requests import FULL_POOL_SETTINGS
 from promises.resources import is_undecided_replica
@@ -419,3 +420,18 @@ def test_older_job_is_overtaken_only_on_a_host_that_it_cannot_use(
         for hosts in (["c"], clone_hosts)
     )
     assert_boundary("check_queue_order", events, *older_jobs)
+
+
+@pytest.mark.parametrize(
+    "fault, pin_count",
+    [
+        (describe_fault("submitter"), 1),
+        (describe_fault("store0"), 1),
+        (describe_fault("other"), 0),
+        (describe_fault("submitter", times=(60, 61)), 0),
+    ],
+)
+def test_pin_is_lost_only_by_a_fault_of_its_command(fault, pin_count):
+    start = {"kind": "job_start", "time": 40, "job": "job", "host": "submitter"}
+    events = [start, fault, {"kind": "job_exit", "time": 45, "job": "job"}]
+    assert count_possibly_lost_pins(History(events)) == pin_count
