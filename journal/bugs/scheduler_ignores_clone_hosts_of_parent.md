@@ -6,8 +6,8 @@ Found by a tester (a model), area `jobs`.
 
 **Cause.** The parent's default is in the image's header, which only the launch read.
 
-**Fix.** The accepting daemon copies it into the job's demand.
+**Fix.** The accepting daemon copies it into the job's demand. A reviewer (a model) showed that a mistyped list then queued jobs forever, so it refuses a list without a known host that runs clones.
 
 **Cost.** None. Jobs that an earlier release has accepted keep their empty list.
 
-**Test.** `test_jobs_for_the_drained_hosts_of_their_parent_block_no_other`.
+**Test.** `test_jobs_for_the_drained_hosts_of_their_parent_block_no_other`, `test_job_is_refused_if_the_pool_lacks_the_hosts_of_its_parent`.

@@ -263,7 +263,7 @@ void AddRemovalCommands(CLI::App& app) {
                          [](const AdminClient& client, const ForkArguments& arguments) {
                            const std::string& id = arguments.fork_id;
                            return HasJobIdPrefix(id) ? RemoveJob(client, id)
-                                                     : client.RemoveFork(id);
+                                                     : RemoveForkAndKillJob(client, id);
                          });
 }
 

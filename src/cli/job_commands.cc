@@ -183,13 +183,12 @@ absl::Status KillJob(const std::string& job_id) {
   return CheckFence(job, "has been told to end");
 }
 
-absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_id) {
-  FF_RETURN_IF_ERROR(client.KillFork(fork_id));
-  const auto fork = client.InspectFork(fork_id);
-  if (absl::IsNotFound(fork.status())) return absl::OkStatus();
-  FF_RETURN_IF_ERROR(fork.status());
-  if (!fork->record().has_task_queue_host() || IsKilledByRequest(fork->record()))
-    return absl::OkStatus();
+namespace {
+
+// A controller that is paused or cut off misses the end of its fork, so only this fences the
+// output.
+absl::Status KillJobOfFork(const proto::ForkRecord& fork, bool has_requested_end) {
+  if (!fork.has_task_queue_host()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const JobClient job_client, ConnectToJobs());
   FF_ASSIGN_OR_RETURN(
       const std::vector<std::string> jobs,
@@ -197,11 +196,31 @@ absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_i
                           GetJobStateBit(JobSummary::UNKNOWN)));
   for (const std::string& entry : jobs) {
     const JobSummary job = ParseSummary(entry);
-    if (job.fork_id() == fork_id && GetJobOwner(job.job_id()) == fork->record().owner_uid()) {
-      return KillJob(job.job_id());
+    if (job.fork_id() == fork.fork_id() && GetJobOwner(job.job_id()) == fork.owner_uid()) {
+      // Standard output has no commit to fence, and its `map` finds the request when it forks
+      // again.
+      return has_requested_end && job.output() == "-" ? absl::OkStatus() : KillJob(job.job_id());
     }
   }
   return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_id) {
+  FF_RETURN_IF_ERROR(client.KillFork(fork_id));
+  const auto fork = client.InspectFork(fork_id);
+  if (absl::IsNotFound(fork.status())) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(fork.status());
+  return KillJobOfFork(fork->record(), IsKilledByRequest(fork->record()));
+}
+
+absl::Status RemoveForkAndKillJob(const AdminClient& client, const std::string& fork_id) {
+  const auto fork = client.InspectFork(fork_id);  // It fails for a corrupt record.
+  FF_RETURN_IF_ERROR(client.RemoveFork(fork_id));
+  // A job that waits to fork again does not depend on its ended fork.
+  const bool was_active = fork.ok() && fork->state() == proto::ForkSummary::RUNNING;
+  return was_active ? KillJobOfFork(fork->record(), /*has_requested_end=*/true) : absl::OkStatus();
 }
 
 absl::Status RemoveJob(const AdminClient& client, const std::string& job_id) {

@@ -14,9 +14,11 @@ absl::Status PrintJobLogs(const AdminClient& client, const proto::JobRecord& job
 // Returns the HTML for a job that has no fork, or no longer has one.
 std::string RenderJobReport(const proto::JobRecord& job);
 absl::Status KillJob(const std::string& job_id);
-// Also removes the job's last fork.
-// Also kills the job that would replace the fork, if that has already ended by a fault.
+// Also kills the job whose last fork this is, which fences its output.
 absl::Status KillForkAndJob(const AdminClient& client, const std::string& fork_id);
+// Ends the job only if its fork has not ended by itself.
+absl::Status RemoveForkAndKillJob(const AdminClient& client, const std::string& fork_id);
+// Also removes the job's last fork.
 absl::Status RemoveJob(const AdminClient& client, const std::string& job_id);
 
 }  // namespace flockfork

@@ -9,6 +9,7 @@
 #include "cli/clone_hosts.h"
 #include "cli/pool_locator.h"
 #include "genomics/lanes/lane_paths.h"
+#include "map/collection/collection_directory.h"
 #include "map/detached/shared_paths.h"
 #include "map/detached/submission.h"
 #include "map/job/direct_access.h"
@@ -118,8 +119,13 @@ absl::StatusOr<int> RunAttachedJob(MapArguments& arguments, const HostLocation& 
   return RunMapJob(
       arguments.options, std::move(client), [&]() -> absl::StatusOr<std::shared_ptr<JobParent>> {
         const MapOptions& options = arguments.options;  // Its paths have been checked by now.
+        const std::filesystem::path collection_entry =
+            options.collection_path.has_value()
+                ? std::filesystem::path(*options.collection_path) / kCollectionStagingName / "entry"
+                : "";
         options.recorder->RecordEarlierFiles(DescribeEarlierFile(options.output_path),
-                                             DescribeEarlierFile(options.report_path));
+                                             DescribeEarlierFile(options.report_path),
+                                             DescribeEarlierFile(collection_entry));
         FF_ASSIGN_OR_RETURN(std::shared_ptr<JobParent> parent, CreateParent(arguments, host));
         RaiseDescriptorLimit();  // Every lane stays open. The program keeps the caller's limit.
         return AddStoreOutageRetry(std::move(parent), MakeOutageRetry(arguments));

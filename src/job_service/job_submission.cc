@@ -1,14 +1,33 @@
 #include "job_service/job_submission.h"
 
+#include "cluster/placement/capacity.h"
 #include "images/image_service.h"
 #include "job_files/job_file_client.h"
 #include "job_service/host/submitter_check.h"
 #include "protocol/job_id.h"
+#include "slurm/host_list.h"
+#include "store/host_catalog.h"
 #include "store/image_catalog.h"
 #include "store/store_quota.h"
 
 namespace flockfork {
 namespace {
+
+// A job waits without limit for hosts that are down. `map` has checked only its own list.
+absl::Status CheckParentCloneHosts(const HostContext& context, const std::string& host_list) {
+  FF_ASSIGN_OR_RETURN(const HostNameSet names, ExpandCloneHosts(host_list));
+  if (names.empty()) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const auto hosts, HostCatalog(context.etcd).ListHosts(GetEtcdDeadline()));
+  const auto can_run_clones = [&](const KnownHost& host) {
+    return ContainsHost(names, host.record.host().name()) &&
+           CanHoldClone(GetHostCapacity(host.record), {}, {});
+  };
+  if (std::ranges::any_of(hosts, can_run_clones)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the parent has the clone hosts %s, but the pool has no such host that runs clones; see "
+      "`flockfork hosts`, and give --clone-hosts",
+      host_list));
+}
 
 absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
                                                  proto::JobRecord& record,
@@ -21,6 +40,7 @@ absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
   if (record.demand().clone_hosts().empty() && context.images != nullptr) {
     FF_ASSIGN_OR_RETURN(const auto opened,
                         context.images->GetOpenedImages().OpenImage(image.record));
+    FF_RETURN_IF_ERROR(CheckParentCloneHosts(context, opened->default_clone_hosts));
     record.mutable_demand()->set_clone_hosts(opened->default_clone_hosts);
   }
   record.set_accepted_unix_us(GetUnixMicroseconds());

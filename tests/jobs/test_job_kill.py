@@ -127,6 +127,70 @@ def test_unknown_job_ends_when_its_map_returns(site, server, command):
     wait_until(lambda: [row["state"] for row in site.list_jobs(sample)] == expected_states)
 
 
+@pytest.mark.parametrize("command", ["kill", "remove"])
+def test_end_of_a_fork_ends_the_job_of_a_paused_controller(site, command):
+    sample, gate_path = site.create_gated_sample()
+    job_id = site.submit_job(sample, "--clone-hosts=host[1-3]")
+    job = site.wait_until_running(sample)
+    site.pool.inject_fault(job["controller_host"], "pause")
+    try:
+        site.run_command(command, job["fork_id"])
+        assert site.list_jobs(sample)[0]["state"] == "killed"
+    finally:
+        site.pool.inject_fault(job["controller_host"], "resume")
+    gate_path.unlink()
+    assert site.run_command("wait", job_id, check=False).returncode == 1
+    assert json.loads(sample.report_path.read_text())["fork_id"] == job["fork_id"]
+    assert not sample.output_path.exists() and not list_temporary_files(sample)
+
+
+def test_kill_of_a_fork_fences_a_map_without_its_daemon(site):
+    sample = site.create_sample()
+    process, continue_path = start_map_with_waiting_wrapper(site, sample)
+    fork_id = site.wait_until_running(sample)["fork_id"]
+    site.pool.inject_fault(HOST, "kill-daemon")
+    try:
+        site.run_command("kill", fork_id)
+        continue_path.touch()
+        assert process.wait(120) == 1 and not sample.output_path.exists()
+    finally:
+        site.pool.inject_fault(HOST, "restart")
+
+
+def test_pool_cleans_up_after_a_map_that_dies_with_its_cleanup_process(site):
+    sample = site.create_sample()
+    merged_path = sample.input_path.with_name("positions")
+    merged_path.write_text("earlier")
+    program = site.format_classifier_command(merged_path)
+    process, _ = start_map_with_waiting_wrapper(site, sample, program)
+    job_id = site.wait_until_running(sample)["job_id"]
+    assert merged_path.read_text() != "earlier"
+    marker = str(sample.input_path)  # The cleanup process is a fork of `map`.
+    command = ("pgrep", "--full", f"^{site.flockfork_path} map .*{marker}")
+    pids = site.run_command("local", "exec", HOST, "--", *command).stdout.split()
+    assert len(pids) == 2
+    for name in ("-STOP", "-KILL"):
+        site.run_command("local", "exec", HOST, "--", "kill", name, *reversed(pids))
+    assert site.run_command("wait", job_id, check=False).returncode == 1
+    assert merged_path.read_text() == "earlier" and not list_temporary_files(sample)
+    assert process.wait(120) != 0
+
+
+def test_kill_deletes_the_collected_files_of_a_paused_map(site):
+    sample, gate_path = site.create_gated_sample()
+    option = f"--collect-directory={sample.input_path.with_name('files')}"
+    process = start_isolated_map(site, sample, option)
+    job_id = site.wait_until_running(sample)["job_id"]
+    site.pool.inject_fault(HOST, "pause")
+    try:
+        site.run_command("kill", job_id)
+        gate_path.unlink()
+        site.run_map(sample, option)
+    finally:
+        site.pool.inject_fault(HOST, "resume")
+    assert process.wait(120) == 1 and sample.has_correct_output()
+
+
 def test_kill_of_an_abandoned_fork_ends_its_job(site):
     sample, gate_path = site.create_gated_sample()
     process = start_isolated_map(site, sample)

@@ -99,6 +99,13 @@ def test_jobs_for_the_drained_hosts_of_their_parent_block_no_other(site):
         site.run_command("wait", job_id)
 
 
+def test_job_is_refused_if_the_pool_lacks_the_hosts_of_its_parent(site):
+    site.run_command("serve", "typo", "--detach", "--clone-hosts=hots1", "--", "cat", "{}")
+    arguments = ("--detach", "--parent=typo", "--clones=1", *site.create_sample().format_options())
+    result = site.run_command("map", *arguments, check=False)
+    assert result.returncode == 1 and "hots1" in result.stderr
+
+
 def test_queue_timeout_starts_after_the_index_load(site):
     timeout_seconds = 6
     sample = site.create_sample()

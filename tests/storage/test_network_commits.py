@@ -92,3 +92,18 @@ def test_kill_fails_if_no_mount_works(site, volume):
     site.pool.inject_fault("host2", "resume")
     wait_until(lambda: site.list_jobs(sample)[0]["state"] == "killed", 120)
     assert not any(name.startswith(".flockfork") for name in os.listdir(volume.brick_directory))
+
+
+def test_inode_alone_does_not_prove_the_commit(site, volume):
+    sample, _ = site.create_gated_sample()
+    process = start_map(site, volume, "host2", sample)
+    job_id = site.wait_until_running(sample)["job_id"]
+    directory = volume.get_host_path(volume.mount_point)
+    (data_path,) = directory.glob(".flockfork-*/data.*")
+    (directory / "other").hardlink_to(data_path)  # As if another job's file had got the inode.
+    site.pool.inject_fault("host2", "kill-daemon")
+    process.terminate()
+    process.wait(120)
+    (directory / "other").write_text("another job's output")
+    (directory / "other").rename(directory / sample.output_path.name)
+    assert site.run_command("wait", job_id, check=False).returncode == 3

@@ -235,9 +235,15 @@ absl::Status JobHistory::ListArchivedJobs(const JobFilter& filter,
     if (file == files.end()) return absl::AbortedError(segment.name() + " has been deleted");
     FF_ASSIGN_OR_RETURN(proto::JobRecordList list, ReadList(files_, file->second));
     for (proto::JobRecord& record : *list.mutable_records()) {
-      if (filter.Matches(record.summary()) && !IsJobRemoved(segment, record.summary().job_id())) {
-        reply.add_summaries()->Swap(record.mutable_summary());
+      const proto::JobSummary& summary = record.summary();
+      if (!filter.Matches(summary) || IsJobRemoved(segment, summary.job_id())) continue;
+      // Its `map` can have returned and written a later record, which the filter has dropped.
+      if (summary.state() == proto::JobSummary::UNKNOWN && !summary.is_detached() &&
+          filter.state_mask != kAllJobStates) {
+        const absl::StatusOr<proto::JobRecord> current = FindJob(summary.job_id());
+        if (current.ok() && !filter.Matches(current->summary())) continue;
       }
+      reply.add_summaries()->Swap(record.mutable_summary());
     }
     return absl::OkStatus();
   };

@@ -104,6 +104,22 @@ class JobHistoryTest : public ::testing::Test {
   std::vector<std::string> job_ids_;
 };
 
+TEST_F(JobHistoryTest, ArchivedUnknownJobIsListedByItsLaterState) {
+  proto::JobRecord record;
+  record.mutable_summary()->set_job_id(GenerateJobId(/*unix_us=*/0, /*owner_uid=*/7));
+  const auto put_record = [&](JobSummary::State state) {
+    record.mutable_summary()->set_state(state);
+    const std::string key = kFinishedJobPrefix + record.summary().job_id();
+    GetValue(RunOperations(etcd_.GetClient(), {MakeRecordPut(key, record)}, GetTestDeadline()));
+  };
+  put_record(JobSummary::UNKNOWN);
+  AddJobs(3);
+  const JobFilter filter{.state_mask = GetJobStateBit(JobSummary::UNKNOWN)};
+  ASSERT_EQ(CountJobs(filter), 1);
+  put_record(JobSummary::SUCCEEDED);
+  EXPECT_EQ(CountJobs(filter), 0);
+}
+
 TEST_F(JobHistoryTest, ArchivedJobsKeepTheirLogsAndKeysUntilTheyAreRemoved) {
   AddJobs(10);
   EXPECT_EQ(

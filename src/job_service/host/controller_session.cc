@@ -92,14 +92,19 @@ void ControllerSession::ServeSubmitter(int socket_fd, const proto::JobRecord& re
     on_long_job();
   }
   if (!IsLastUpdate()) {
+    // Its cleanup process can have ended too, so the pool deletes the files that it has recorded.
+    proto::JobArtifacts& artifacts = *update_.mutable_artifacts();
+    const bool has_files = !artifacts.destination().empty() || !artifacts.temporary_paths().empty();
+    if (!artifacts.is_committing()) artifacts.clear_may_commit();
     update_.set_is_final(true);
-    update_.set_state(update_.artifacts().is_committing() ? JobSummary::UNKNOWN
-                                                          : JobSummary::FAILED);
+    update_.set_state(artifacts.is_committing() || has_files ? JobSummary::UNKNOWN
+                                                             : JobSummary::FAILED);
     if (update_.failure_reason().empty()) {
       update_.set_failure_reason("the process of `flockfork map` was killed or has crashed");
     }
   }
   StoreLastUpdate(socket_fd, create_record);
+  if (update_.state() == JobSummary::UNKNOWN) on_long_job();
 }
 
 absl::StatusOr<proto::JobRecord> ControllerSession::ClaimEpoch(int64_t revision,

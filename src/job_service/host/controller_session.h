@@ -19,7 +19,7 @@ class ControllerSession {
   void RequestRead() const { eventfd_write(event_.Get(), 1); }
 
   // Serves an attached job's `map` until its last update is stored. Creates `record` if necessary.
-  // Calls `on_long_job` once, unless the job ends within a fraction of a second.
+  // Calls `on_long_job`, unless the job ends within a fraction of a second and needs no cleanup.
   void ServeSubmitter(int socket_fd, const proto::JobRecord& record,
                       const std::function<void()>& on_long_job);
 

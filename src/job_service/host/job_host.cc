@@ -67,9 +67,12 @@ void JobHost::RunController(ControllerSession& session, int64_t revision) const 
   spdlog::info("job_id={} epoch={} starts its controller", record->summary().job_id(),
                record->epoch());
   const bool is_killed = record->ending_state() == proto::JobSummary::KILLED;
-  KillJobFork(context_.etcd, record->summary(),
-              is_killed ? proto::ForkRecord::KILL_REQUEST : proto::ForkRecord::ABANDONED)
-      .IgnoreError();
+  // Otherwise the fork fails with its task queue, whose daemon has seen the end of `map`.
+  if (is_killed || !record->has_submitter_ended() || record->artifacts().is_committing()) {
+    KillJobFork(context_.etcd, record->summary(),
+                is_killed ? proto::ForkRecord::KILL_REQUEST : proto::ForkRecord::ABANDONED)
+        .IgnoreError();
+  }
 
   proto::ReplicatedFile secret_file;
   const auto run_process = [&]() -> absl::Status {

@@ -21,7 +21,7 @@ absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& p
                         path.native(), error ? error.message() : "it is not empty"));
   }
   // The name is fixed, so that only one of two concurrent jobs gets the directory.
-  const std::filesystem::path staging_path = path / ".flockfork-map-files";
+  const std::filesystem::path staging_path = path / kCollectionStagingName;
   if (mkdir(staging_path.c_str(), ACCESSPERMS) != 0) {
     return MakeErrnoError("cannot write to --collect-directory %s", path.native());
   }
@@ -29,19 +29,24 @@ absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& p
   path_ = path;
   staging_path_ = staging_path;
   staging_identity_ = ReadFileIdentity(staging_path);
-  return absl::OkStatus();
+  staging_fd_.Reset(open(staging_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (staging_fd_.IsValid()) return absl::OkStatus();
+  return MakeErrnoError("cannot open %s", staging_path.native());
 }
 
 absl::Status CollectionDirectory::WriteFile(uint64_t task_index, const TaskFile& file) {
   FF_ASSIGN_OR_RETURN(const std::string content, DecompressFile(file));
   const std::filesystem::path directory = staging_path_ / absl::StrFormat("%06d", task_index);
+  const std::string relative_path =
+      directory.filename() / std::filesystem::path(file.path).filename();
   const std::string path = directory / std::filesystem::path(file.path).filename();
   absl::ReleasableMutexLock lock(&mutex_);  // DiscardFiles must not miss a new entry.
   if (task_directory_names_.insert(directory.filename()).second &&
-      mkdir(directory.c_str(), ACCESSPERMS) != 0) {
+      mkdirat(staging_fd_.Get(), directory.filename().c_str(), ACCESSPERMS) != 0) {
     return MakeErrnoError("cannot create %s", directory.native());
   }
-  const UniqueFd fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
+  const UniqueFd fd(openat(staging_fd_.Get(), relative_path.c_str(),
+                           O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
   if (!fd.IsValid() && errno == EEXIST) {
     return absl::FailedPreconditionError(
         absl::StrCat(file.path,
@@ -57,6 +62,9 @@ absl::Status CollectionDirectory::WriteFile(uint64_t task_index, const TaskFile&
 
 absl::Status CollectionDirectory::ClearFiles() {
   const absl::MutexLock lock(&mutex_);
+  if (!path_.empty() && ReadFileIdentity(staging_path_) != staging_identity_) {
+    return absl::OkStatus();  // The next write fails.
+  }
   for (const std::string& name : std::exchange(task_directory_names_, {})) {
     std::error_code error;
     remove_all(staging_path_ / name, error);

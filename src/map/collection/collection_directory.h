@@ -5,10 +5,13 @@
 #include <filesystem>
 #include <set>
 
+#include "base/unique_fd.h"
 #include "output/file_identity.h"
 #include "protocol/map/task_output.h"
 
 namespace flockfork {
+
+inline constexpr char kCollectionStagingName[] = ".flockfork-map-files";
 
 // The directory of --collect-directory. Files are written into a hidden subdirectory, from which
 // the job's commit moves them. Thread-safe after CreateDirectory; without it, nothing has an
@@ -32,6 +35,7 @@ class CollectionDirectory {
  private:
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
+  UniqueFd staging_fd_;  // After the pool has ended this job, a later one can have that path.
   FileIdentity staging_identity_;
   bool is_new_ = false;
   absl::Mutex mutex_;

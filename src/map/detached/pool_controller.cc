@@ -4,12 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/descriptor_limit.h"
 #include "base/fd_wait.h"
-#include "base/text_file.h"
 #include "client/framing.h"
 #include "client/job_states.h"
 #include "map/detached/directory_monitor.h"
@@ -32,8 +32,7 @@ namespace {
 
 using proto::JobSummary;
 
-absl::Status DeleteTemporaryFile(const std::filesystem::path& path) {
-  if (!path.filename().native().starts_with(kTemporaryNamePrefix)) return absl::OkStatus();
+absl::Status DeleteTree(const std::filesystem::path& path) {
   std::error_code error;
   const bool has_deleted = remove_all(path, error) > 0;
   if (error && error != std::errc::not_a_directory) {
@@ -41,6 +40,11 @@ absl::Status DeleteTemporaryFile(const std::filesystem::path& path) {
   }
   if (has_deleted) SynchronizeDirectory(path.parent_path());
   return absl::OkStatus();
+}
+
+absl::Status DeleteTemporaryFile(const std::filesystem::path& path) {
+  return path.filename().native().starts_with(kTemporaryNamePrefix) ? DeleteTree(path)
+                                                                    : absl::OkStatus();
 }
 
 std::string GetJobTag(const proto::JobRecord& record) { return record.summary().job_id() + "."; }
@@ -120,17 +124,44 @@ std::optional<std::string> FindSubmitterPath(const proto::EarlierFile& file) {
   return is_shared ? std::optional(path.path()) : std::nullopt;
 }
 
-bool HasFailureReport(const proto::JobRecord& record) {
-  constexpr size_t kMaxReportBytes = size_t{64} << 10;
+// Returns the state in the report of an attached job, or an empty string if it has written none.
+std::string ReadReportedState(const proto::JobRecord& record) {
   const std::optional<std::string> path = FindSubmitterPath(record.artifacts().earlier_report());
-  if (!path.has_value()) return false;
+  if (!path.has_value()) return "";
   const auto status = ReadCurrentStatus(*path);
-  if (!status.ok() || !S_ISREG(status->stx_mode) || status->stx_size > kMaxReportBytes)
-    return false;
-  const auto report = nlohmann::json::parse(ReadTextFile(*path).value_or(""), /*cb=*/nullptr,
-                                            /*allow_exceptions=*/false);
-  return report.contains("state") && report.at("state") != "succeeded" &&
-         report.contains("job_id") && report.at("job_id") == record.summary().job_id();
+  if (!status.ok() || !S_ISREG(status->stx_mode)) return "";
+  std::ifstream file(*path);
+  const auto report = nlohmann::json::parse(file, /*cb=*/nullptr, /*allow_exceptions=*/false);
+  const bool is_own = report.contains("job_id") && report.at("job_id") == record.summary().job_id();
+  return is_own && report.contains("state") && report.at("state").is_string()
+             ? report.at("state").get<std::string>()
+             : "";
+}
+
+bool HasFailureReport(const proto::JobRecord& record) {
+  const std::string state = ReadReportedState(record);
+  return state == GetJobStateName(JobSummary::FAILED) ||
+         state == GetJobStateName(JobSummary::KILLED);
+}
+
+// The name of its staging directory is fixed, so only the recorded identity makes it this job's.
+absl::Status DeleteCollectedFiles(const proto::JobArtifacts& artifacts) {
+  const std::optional<std::string> path = FindSubmitterPath(artifacts.collection_entry());
+  return path.has_value() ? DeleteTree(GetJobDirectory(artifacts.collection_entry().path()))
+                          : absl::OkStatus();
+}
+
+// What the record and the last fork still tell about a job whose controller has ended.
+JobProgress RestoreProgress(const std::string& admin_socket_path, const JobSummary& summary) {
+  JobProgress progress{.input_count = 1, .fork_id = summary.fork_id(), .written_task_count = 1};
+  TaskRecord& total = progress.tasks.emplace_back();
+  total.record_count = summary.read_count();
+  total.usage.cpu_us = summary.cpu_us();
+  if (total.record_count == 0 && !summary.fork_id().empty()) {
+    const auto reads = AdminClient({admin_socket_path}).ReadProgress(summary.fork_id());
+    if (reads.ok()) total.record_count = reads->read_count();
+  }
+  return progress;
 }
 
 // Returns whether `map` has deleted its staging directory without publishing the output. If it has
@@ -163,6 +194,7 @@ absl::StatusOr<JobSummary::State> ResolveAttachedJob(const proto::ControllerOrde
   const absl::Status directory_status =
       mount_status.ok() ? ReadCurrentStatus(directory.path()).status() : mount_status;
   if (!may_commit && !is_lost && !directory_status.ok()) {
+    FF_RETURN_IF_ERROR(DeleteCollectedFiles(artifacts));
     FF_RETURN_IF_ERROR(DeleteEarlierFiles(order));
     return record.ending_state();
   }
@@ -184,6 +216,13 @@ absl::StatusOr<JobSummary::State> ResolveAttachedJob(const proto::ControllerOrde
     return absl::UnavailableError(absl::StrFormat("%s has neither the output nor %s",
                                                   record.controller_host_name(), directory.path()));
   }
+  // Once `map` has deleted its file, another job's can get the inode.
+  const proto::Destination::SharedFile& file = destination.shared_file();
+  if (is_published && !directory_status.ok() && !artifacts.is_published() &&
+      file.birth_time_ns() == 0 && file.modification_time_ns() == 0 &&
+      ReadReportedState(record) != GetJobStateName(JobSummary::SUCCEEDED)) {
+    return JobSummary::UNKNOWN;
+  }
   // The record lacks the merged files that are still to be published.
   const auto has_file = [](const std::string& path) { return ReadCurrentStatus(path).ok(); };
   if (is_published && !artifacts.is_committing() &&
@@ -192,10 +231,12 @@ absl::StatusOr<JobSummary::State> ResolveAttachedJob(const proto::ControllerOrde
   }
   FF_RETURN_IF_ERROR(FinishPublication(order, recorder, is_published, {}));
   if (is_published) return JobSummary::SUCCEEDED;
+  FF_RETURN_IF_ERROR(DeleteCollectedFiles(artifacts));
   return is_lost ? JobSummary::FAILED : record.ending_state();
 }
 
-int EndAttachedJob(const proto::ControllerOrder& order, JobRecorder& recorder) {
+int EndAttachedJob(const std::string& admin_socket_path, const proto::ControllerOrder& order,
+                   JobRecorder& recorder) {
   const absl::StatusOr<JobSummary::State> state = ResolveAttachedJob(order, recorder);
   if (!state.ok()) recorder.ExitForRetry(state.status());
   if (*state == JobSummary::SUCCEEDED) return FinishPublishedJob(recorder);
@@ -205,7 +246,8 @@ int EndAttachedJob(const proto::ControllerOrder& order, JobRecorder& recorder) {
       *state == JobSummary::KILLED ? FindSubmitterPath(artifacts.earlier_report()) : std::nullopt;
   if (report_path.has_value()) {
     umask(artifacts.umask());
-    FinishFailedJob({.report_path = *report_path, .recorder = &recorder}, JobProgress(),
+    FinishFailedJob({.report_path = *report_path, .recorder = &recorder},
+                    RestoreProgress(admin_socket_path, order.record().summary()),
                     absl::CancelledError(reason));
   } else {
     recorder.FinishJob(*state, reason);
@@ -290,7 +332,7 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   if (*is_published) return FinishPublishedJob(recorder);
   if (record.has_ending_state()) {
     const std::string& reason = record.summary().failure_reason();
-    FinishFailedJob(options, JobProgress(),
+    FinishFailedJob(options, RestoreProgress(admin_socket_path, record.summary()),
                     record.ending_state() == JobSummary::KILLED ? absl::CancelledError(reason)
                                                                 : absl::AbortedError(reason));
     return EXIT_SUCCESS;
@@ -329,7 +371,8 @@ absl::StatusOr<int> RunPoolController(const std::string& admin_socket_path,
   StartCleanupProcess();
   recorder->StartMonitor([] {});
   StartDirectoryMonitor(ListJobDirectories(order), *recorder);
-  if (!order.record().summary().is_detached()) return EndAttachedJob(order, *recorder);
+  if (!order.record().summary().is_detached())
+    return EndAttachedJob(admin_socket_path, order, *recorder);
   absl::StatusOr<MapOptions> options = LoadOptions(order, parse_options);
   if (!options.ok()) recorder->ExitForRetry(options.status());
   options->recorder = recorder;

@@ -280,12 +280,14 @@ void JobRecorder::RecordFence() {
 }
 
 void JobRecorder::RecordEarlierFiles(const proto::EarlierFile& output,
-                                     const proto::EarlierFile& report) {
+                                     const proto::EarlierFile& report,
+                                     const proto::EarlierFile& collection_entry) {
   const mode_t mask = umask(0);
   umask(mask);
   SendUpdate([&](JobUpdate& update) {
     *update.mutable_artifacts()->mutable_earlier_output() = output;
     *update.mutable_artifacts()->mutable_earlier_report() = report;
+    *update.mutable_artifacts()->mutable_collection_entry() = collection_entry;
     update.mutable_artifacts()->set_umask(mask);
   });
 }

@@ -64,7 +64,8 @@ class JobRecorder {
   void RecordFence();
 
   // Lets the pool end an attached job without its `map`. The process must have one thread.
-  void RecordEarlierFiles(const proto::EarlierFile& output, const proto::EarlierFile& report);
+  void RecordEarlierFiles(const proto::EarlierFile& output, const proto::EarlierFile& report,
+                          const proto::EarlierFile& collection_entry);
   // False if the pool has ended this attached job, or if another process has written its report.
   bool MayReplaceReport(const std::string& path);
   // Must precede the cleanup after `error`. A detached controller exits without one if another
