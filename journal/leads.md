@@ -131,3 +131,16 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | Testers | A failed consumer is listed as succeeded | [job_with_failed_consumer_is_listed_as_succeeded](bugs/job_with_failed_consumer_is_listed_as_succeeded.md) |
 | | Plain `unshare -m` counts as unconfined | By reading, only with exactly the host's mounts, so nothing was hidden from the parent |
 | | The races of 2229c2e and 7193b20 | Fixed before, and still without tests |
+
+## Leads of storage and `map` after 0.5.0
+
+| Lead | Outcome |
+|---|---|
+| BGZF FASTQ without its end marker | Fixed as far as possible: [truncated_input_is_accepted](bugs/truncated_input_is_accepted.md) |
+| Read limits with `--assume-independent` | Fixed as in 0.5.0: [assume_independent_accepts_read_limits](bugs/assume_independent_accepts_read_limits.md) |
+| bwa without a known counter | Refused: [bwa_counter_fallback_moves_reads](bugs/bwa_counter_fallback_moves_reads.md) |
+| A job in the directory of `serve` renames STAR's output | Reproduced, and kept. The job's output is complete, and `Aligned.out.sam.stale` is the empty file that STAR has created before its fork point. Dropping empty files would also drop another sample's empty result |
+| `O_RDONLY` with `O_CREAT` is neither collected nor refused | Kept, and now in the manual. It is the very call with which `flock(1)` opens its lock, so a refusal would fail that, and a private copy would end the exclusion. Any open that can write a byte is checked |
+| `map` took 4.5 GiB for 200 million reads | Not reproduced; see [map_memory_grows_with_input](bugs/map_memory_grows_with_input.md) |
+| NFSv4 ACLs, `services` sections, a proxy's refusal | Fixed before: [ACL](bugs/replaced_output_loses_nfs4_acl.md), [endpoint](bugs/services_endpoint_is_ignored.md), [proxy](bugs/redirect_and_refusal_of_proxy.md) |
+| Object Lock, slow completions, uploads that expire, the cleanup's keys | Fixed before: [two assumptions](bugs/s3_output_assumptions.md), [lost uploads](bugs/lost_s3_part_fails_commit.md), `test_cleanup_after_sigkill_renews_its_keys` |

@@ -232,8 +232,10 @@ def test_piped_jobs_share_one_host(create_pool, tmp_path, gated_index):
     pool = create_pool(2, settings={"max_clone_count": 1})
     text = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(8000))
     (tmp_path / "reads").write_text(text)
-    commands = [["cat", "{}"], ["cat", "{}"]]
-    commands[gated_index] = ["sh", "-c", "until [ -e gate ]; do sleep 0.1; done; cat $0", "{}"]
+    # Until the split check of sed has run, the reader takes only a sample from its pipe.
+    commands = [["sed", "-n", "p", "{}"]] * 2
+    script = "until [ -e gate ]; do sleep 0.1; done; sed -n p $0"
+    commands[gated_index] = ["sh", "-c", script, "{}"]
     options = ["map", "--clones=1", "--fork-timeout-ms=60000"]
     writer = pool.start_command(
         *options, "--input=reads", "--output=-", "--", *commands[0], cwd=tmp_path
@@ -243,7 +245,7 @@ def test_piped_jobs_share_one_host(create_pool, tmp_path, gated_index):
     reader = pool.start_command(*arguments, cwd=tmp_path, stdin=writer.stdout)
     # The job without a gate takes the host by then, unless it waits for its input.
     deadline = time.monotonic() + 3
-    wait_until(lambda: pool.read_json("jobs", "--state=running") or time.monotonic() > deadline)
+    wait_until(lambda: pool.read_json("forks") or time.monotonic() > deadline)
     (tmp_path / "gate").touch()
     assert (reader.wait(90), writer.wait(90)) == (0, 0)
     assert (tmp_path / "copy").read_text() == text
