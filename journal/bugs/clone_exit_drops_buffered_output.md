@@ -21,3 +21,6 @@ A tester (a model), area `clients`, found two more gaps. `tests/python/test_clon
   which the clone may still use, so a compressed file lacks its end until the exit. Making the parent wait for the exit was rejected: a clone may keep running after its commit.
 - The search missed an HDF5 file of which only a dataset was held, a subprocess's standard input, and shelves. It also closed the descriptor of a tar stream twice. Wrappers are now closed before what they wrap.
   A `dbm.dumb` database holds no descriptor, so a clone can inherit one. It is left to the parent, whose index the clone would overwrite.
+
+A tester (a model) then showed four regressions of that version. Treating pipes like files hung the commit and the exit behind a thread that was blocked in a write, and closed asyncio's transports, which raised.
+Pipes are now only flushed, only at the exit, and not behind another thread's lock. A file that another thread closed during the commit raised, and an inherited read-only shelf was written.

@@ -36,6 +36,15 @@ def _raise_deadlock(*arguments: object) -> NoReturn:
     raise OSError(errno.EDEADLK, _MESSAGE)
 
 
+def is_waiting_for_thread(thread_directory: Path) -> bool:
+    """Returns whether only another thread of this process can end that thread's wait."""
+    number, *arguments = (thread_directory / "syscall").read_text().split()
+    if number != _SYS_FUTEX:
+        return False
+    operation, timeout_address = int(arguments[1], 16), int(arguments[3], 16)
+    return bool(operation & _FUTEX_PRIVATE_FLAG) and timeout_address == 0
+
+
 def _read_switch_counts() -> list[list[str]] | None:
     """Returns those of the other threads, if only a thread of this process can wake any of them."""
     if signal.getitimer(signal.ITIMER_REAL)[0] > 0:
@@ -47,11 +56,7 @@ def _read_switch_counts() -> list[list[str]] | None:
     for directory in Path("/proc/self/task").iterdir():
         if directory.samefile("/proc/thread-self"):
             continue
-        number, *arguments = (directory / "syscall").read_text().split()
-        if number != _SYS_FUTEX:
-            return None
-        operation, timeout_address = int(arguments[1], 16), int(arguments[3], 16)
-        if not operation & _FUTEX_PRIVATE_FLAG or timeout_address != 0:
+        if not is_waiting_for_thread(directory):
             return None
         lines = (directory / "status").read_text(errors="replace").splitlines()
         counts.append([directory.name, *(line for line in lines if "ctxt_switches" in line)])

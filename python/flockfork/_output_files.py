@@ -7,11 +7,14 @@ import io
 import os
 import stat
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
+from ._deadlock_detector import is_waiting_for_thread
 from ._instance_search import find_instances, get_loaded_types, list_subclasses, select_instances
 from ._library_buffers import get_wrapper_depth, is_output_file, list_wrapped_descriptors
 from ._shared_state import is_standard_output, list_descriptors
@@ -20,15 +23,16 @@ from ._shared_state import is_standard_output, list_descriptors
 _CONTAINER_TYPE_NAMES = {"zipfile": "ZipFile", "h5py": "File", "pysam": "BGZFile"}
 _DATABASE_TYPE_NAMES = {"shelve": "Shelf", "dbm.dumb": "_Database"}
 _BUFFER_TYPES = (io.BufferedWriter, io.BufferedRandom)
+_LOCK_TIMEOUT_SECONDS = 1.0
 _flush_c_streams = ctypes.CDLL(None, use_errno=True).fflush
 _inherited_databases: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
 
 
-def _list_output_descriptors() -> set[int]:
+def _list_output_descriptors(has_type: Callable[[int], bool] = stat.S_ISREG) -> set[int]:
     return {
         fd
         for fd, status, flags in list_descriptors()
-        if stat.S_ISFIFO(status.st_mode) or stat.S_ISREG(status.st_mode) and status.st_nlink > 0
+        if has_type(status.st_mode) and status.st_nlink > 0
         if flags & os.O_ACCMODE != os.O_RDONLY and not is_standard_output(fd)
     }
 
@@ -46,41 +50,39 @@ def _is_writer_type(candidate: type) -> bool:
     return "write" in names and "close" in names
 
 
-def _find_dumb_databases() -> list[Any]:
-    """They keep no descriptor, so a clone can inherit one that its parent writes."""
-    types = get_loaded_types({"dbm.dumb": "_Database"})
-    return find_instances(types) if types else []
+def _find_databases() -> list[Any]:
+    """Returns shelves first. Those of dbm.dumb keep no descriptor, so a clone can inherit one that
+    its parent writes."""
+    return [
+        database
+        for base in get_loaded_types(_DATABASE_TYPE_NAMES)
+        for database in find_instances(list_subclasses(base))
+    ]
 
 
 def record_parent_files() -> Callable[[], None]:
     """Before a fork. A clone calls the result, and then leaves the parent's databases alone."""
-    databases = weakref.WeakValueDictionary({id(entry): entry for entry in _find_dumb_databases()})
+    databases = weakref.WeakValueDictionary({id(entry): entry for entry in _find_databases()})
     return partial(_inherited_databases.update, databases)
 
 
 def _list_output_files(fds: set[int]) -> list[Any]:
     """Returns each file before the files that it writes to. The search fetches every container
     that gc.freeze has not excluded, so it is made only if a file can be open for writing."""
-    databases = [entry for entry in _find_dumb_databases() if id(entry) not in _inherited_databases]
-    if not fds and not databases:
-        return []
+    databases = [entry for entry in _find_databases() if id(entry) not in _inherited_databases]
+    if not fds:
+        return databases
     container_types = get_loaded_types(_CONTAINER_TYPE_NAMES)
-    shelf_types = get_loaded_types({"shelve": "Shelf"})
     instances = find_instances([
         entry
         for entry in list_subclasses(object)
-        if _is_writer_type(entry) or issubclass(entry, container_types + shelf_types)
+        if _is_writer_type(entry) or issubclass(entry, container_types)
     ])
-    shelves = [
-        shelf
-        for shelf in select_instances(instances, *shelf_types)
-        if id(getattr(shelf, "dict", None)) not in _inherited_databases
-    ]
     files = [file for file in instances if _writes_to(file, fds)]
     io_types = (io.TextIOWrapper, io.FileIO, *_BUFFER_TYPES)
     encoders = [file for file in files if not issubclass(type(file), io_types)]
     return [
-        *shelves, *databases,
+        *databases,
         *sorted(encoders, key=get_wrapper_depth, reverse=True),
         *select_instances(instances, *container_types),
         *select_instances(files, io.TextIOWrapper), *select_instances(files, *_BUFFER_TYPES),
@@ -89,8 +91,31 @@ def _list_output_files(fds: set[int]) -> list[Any]:
 
 def _flush_files(files: list[Any]) -> None:
     for file in files:
-        with contextlib.suppress(BrokenPipeError):  # The reader needs no more data.
+        with contextlib.suppress(ValueError):  # Another thread has closed it.
             file.flush()
+
+
+def _flush_pipe(file: Any, is_finished: threading.Event) -> None:
+    with contextlib.suppress(OSError, ValueError):  # As in a plain run, the reader can have left.
+        file.flush()
+    is_finished.set()
+
+
+def _flush_pipes() -> None:
+    """Waits for their readers, but not for the lock of a thread that is blocked in a write."""
+    if not (fds := _list_output_descriptors(stat.S_ISFIFO)):
+        return
+    for base in (io.TextIOWrapper, io.BufferedWriter):
+        for file in find_instances(list_subclasses(base)):
+            if not _writes_to(file, fds):
+                continue
+            is_finished = threading.Event()
+            thread = threading.Thread(target=_flush_pipe, args=[file, is_finished], daemon=True)
+            thread.start()
+            while not is_finished.wait(_LOCK_TIMEOUT_SECONDS):
+                with contextlib.suppress(OSError):  # The thread has exited.
+                    if is_waiting_for_thread(Path(f"/proc/self/task/{thread.native_id}")):
+                        break
 
 
 def _flush_native_files() -> None:
@@ -123,7 +148,7 @@ def close_output_files() -> None:
         # A wrapper can have closed it, and an object with a bare descriptor would close that again.
         wrapped_fds = fds.intersection(list_wrapped_descriptors(file))
         if all(os.path.lexists(f"/proc/self/fd/{fd}") for fd in wrapped_fds):
-            with contextlib.suppress(BrokenPipeError):
-                file.close()
+            file.close()
     if fds:
         _flush_native_files()
+    _flush_pipes()

@@ -113,3 +113,53 @@ def test_tar_stream(run_script):
                 archive.addfile(tarfile.TarInfo("member"), io.BytesIO())
         assert tarfile.open("archive").getnames() == ["member"]
     """)
+
+
+def test_thread_that_is_blocked_on_a_pipe_delays_no_commit_or_exit(run_script):
+    run_script("""
+        import fcntl, select, threading
+        with fork() as cluster:
+            if cluster.is_clone:
+                fcntl.flock(lock := os.open("lock", os.O_CREAT | os.O_RDONLY), fcntl.LOCK_EX)
+                pipe = os.fdopen(os.pipe()[1], "wb")
+                threading.Thread(target=pipe.write, args=[bytes(1 << 20)], daemon=True).start()
+                while select.select([], [pipe], [], 0)[1]:
+                    time.sleep(0.01)
+                cluster.commit_result(b"")
+        fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)  # Waits for the clone's exit.
+    """)
+
+
+def test_file_that_another_thread_closes_during_the_commit(run_script):
+    run_script("""
+        class ClosingFile(io.TextIOWrapper):
+            def flush(self):  # As if another thread had closed it after the search.
+                self.buffer.close()
+                super().flush()
+        with fork() as cluster:
+            if cluster.is_clone:
+                file = ClosingFile(open("output", "wb"))
+                cluster.commit_result(b"")
+    """)
+
+
+def test_pipe_of_a_closed_event_loop(run_script):
+    run_script("""
+        import asyncio
+        with fork() as cluster:
+            if cluster.is_clone:
+                child = asyncio.run(asyncio.create_subprocess_exec("cat", stdin=subprocess.PIPE))
+    """)
+
+
+def test_inherited_shelf_is_not_written(run_script):
+    run_script("""
+        import dbm.ndbm, shelve
+        with shelve.Shelf(dbm.ndbm.open("counts", "c")) as shelf:
+            shelf["count"] = 1
+        shelf = shelve.Shelf(dbm.ndbm.open("counts", "r"), writeback=True)
+        with fork() as cluster:
+            if cluster.is_clone:
+                print(shelf["count"], file=(output := open("output", "w")))
+                cluster.commit_result(b"")
+    """)
