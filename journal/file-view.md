@@ -94,7 +94,8 @@ The main job (2 million pairs to sorted BAM, 16 clones, 1 Gbit/s, three alternat
 ## Separate machines
 
 Question: a host takes a mount for its parent's if their boot IDs and devices are equal. Do virtual machines from one image have equal boot IDs?
-Three one-core machines of a cluster had three different ones.
+Three one-core machines of a cluster had three different ones. Copies of a running VM would have equal ones, and would each use their own disk. That has no script: two
+file systems under one kernel cannot have one device number.
 
 ## Stored images
 

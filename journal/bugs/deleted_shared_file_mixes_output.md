@@ -26,3 +26,5 @@ A check by the controller alone was rejected: it may lack the mount, and it woul
 
 Not seen: lookups beyond those limits, the listings that `glob(3)` and `scandir(3)` make inside glibc, and a library from `dlopen` in a process that ends
 with `_exit` or `execve`.
+
+A reviewer (a model) found that the first version failed tasks that run Java, since each JVM opens the counter files of all others. Those and `__pycache__` are exempt.

@@ -9,7 +9,7 @@ Found by a tester (a model) of the stated limits.
 **Fix.** Before a host uses its own `/usr` for another machine's parent, both hosts also compare a digest of the whole tree. It has each file's size, mode and
 modification time, which packages preserve. A file that was written in place, so that its modification time is not before its birth, contributes its contents
 instead, since installation scripts give each host another time. A few caches with random contents, the kernel's files and the manuals are left out. inotify on each
-directory invalidates the digest. If the digests differ, or a walk takes over 20 s, `/usr` is served.
+directory invalidates the digest. If the digests differ, or a walk takes over a quarter of the fork's timeout or 20 s, `/usr` is served.
 
 Checking only the files that a clone opens would need fanotify on each clone's mount and the parent's host at each commit, and would miss absent files.
 The package lists of dpkg would miss what `pip` has installed.
@@ -23,3 +23,4 @@ If the parent's host is lost before it has given its digest, the packages alone 
 
 A reviewer (a model) found that the first version waited 500 ms for the walk in each query. Equal queries run in turn, so of ten hosts most took the parent's for lost, and used their own
 `/usr`. The query now returns at once (`test_hosts_that_wait_for_the_walk_of_usr_do_not_take_the_parent_host_for_lost`).
+That queue, with a wait of half the timeout, also made a first fork with the default 5 s fail.

@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <climits>
 
-#include "files/sqlite_files.h"
-
 namespace flockfork {
 namespace {
 
@@ -83,9 +81,8 @@ bool IsTransientFile(const std::string& path) {
   constexpr const char* kParts[] = {"/__pycache__", "/hsperfdata_", "/.flockfork-", ".lock/",
                                     ".lck/",        "/LOCK/",       "/lock/"};
   const std::string delimited_path = absl::StrCat("/", path, "/");
-  return GetDatabasePath(path) != path || std::ranges::any_of(kParts, [&](const char* part) {
-           return absl::StrContains(delimited_path, part);
-         });
+  return std::ranges::any_of(
+      kParts, [&](const char* part) { return absl::StrContains(delimited_path, part); });
 }
 
 absl::Status MakeChangedFileError(const std::string& path) {

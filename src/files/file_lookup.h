@@ -41,8 +41,7 @@ absl::StatusOr<const proto::FileAnswer*> ListEntries(AnswerResolver resolve,
 bool IsPythonCache(const std::string& path);
 
 // Whether programs delete or empty such a file in passing, and work without it: a cache of Python
-// or the JVM, a lock, the log or index beside an SQLite database, or the staging file of a job.
-// `path` can be a single name.
+// or the JVM, a lock, or the staging file of a job. `path` can be a single name.
 bool IsTransientFile(const std::string& path);
 
 // Returns the DataLoss error for a file whose bytes of the fork instant are gone.

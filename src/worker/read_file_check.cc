@@ -1,5 +1,6 @@
 #include "worker/read_file_check.h"
 
+#include <absl/strings/match.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
@@ -27,12 +28,14 @@ constexpr int64_t kLocalTypes[] = {EXT4_SUPER_MAGIC,      XFS_SUPER_MAGIC, BTRFS
 constexpr size_t kMaxLookupCount = 1 << 14;
 constexpr size_t kMaxListedNameCount = 1 << 16;
 
-// An upgrade of Flockfork replaces its libraries below a stored image.
+// Each JVM opens the counters of all others. An upgrade of Flockfork replaces its libraries below a
+// stored image.
 bool IsVolatilePath(const std::string& path) {
   constexpr const char* kPrefixes[] = {"/proc/", "/run/", "/sys/"};
   return !path.starts_with('/') ||
          std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return path.starts_with(prefix); }) ||
+         absl::StrContains(path, "/hsperfdata_") || absl::StrContains(path, "/__pycache__") ||
          path.ends_with(".pyc") || fs::path(path).filename().native().starts_with("libflockfork");
 }
 

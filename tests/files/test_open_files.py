@@ -95,6 +95,23 @@ def test_descriptor_survives_a_read_a_rename_and_a_replacement(view, script):
         assert assert_clone_equals_child(fork, expression)[1] == "old"
 
 
+@pytest.mark.parametrize("sharing", ["MAP_SHARED", "MAP_PRIVATE"])
+@pytest.mark.parametrize("script", ["cat table", "mv table old", "echo new >next; mv next table"])
+def test_mapping_survives_a_read_a_rename_and_a_replacement(view, sharing, script):
+    view.run_script("printf old >table")
+    setup = f"""libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+def map_file(path):
+    with open(path) as file:
+        return libc.mmap(None, 3, mmap.PROT_READ, mmap.{sharing}, file.fileno(), 0)
+address = map_file("table")
+def read_mappings():
+    addresses = [address, *map(map_file, glob.glob("*"))]
+    return [ctypes.string_at(entry, 3).decode() for entry in addresses]"""
+    with view.start_fork(setup=CHILD_SETUP + setup) as fork:
+        expression = f"subprocess.getoutput({script!r}), read_mappings()"
+        assert assert_clone_equals_child(fork, expression)[1][0] == "old"
+
+
 def test_shared_mapping_never_misses_a_write_by_name(view):
     view.run_script("printf old >table")
     # Unlike mmap.mmap, this keeps no descriptor.

@@ -93,3 +93,39 @@ print(flockfork.map(run_statement, [0], 1, queue_timeout=60)[0][0])"""
     result = run_parent(view, script)
     assert result.stdout == "7\n"
     assert ("only clone" in result.stderr) == ("UPDATE" in statement), result.stderr
+
+
+def test_checkpoint_after_the_fork_hides_no_commit(view):
+    # A large directory has no common time for the attributes of its files.
+    view.run_script("mkdir data; cd data; seq 600 | xargs touch")
+    script = f"""{CREATE_DATABASE}
+import subprocess
+WRITER = "import sqlite3; c = sqlite3.connect('data/genes.db'); c.executescript('UPDATE a SET b=8')"
+command = [sys.executable, "-uc", WRITER + "; print(); open(0).read()"]
+writer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+writer.stdout.readline()
+def run_step(index):
+    if index == 0:
+        return len(open("data/genes.db", "rb").read())
+    wait_for_parent()
+    return connect_and_read()
+values = flockfork.imap(run_step, range(2), 1, queue_timeout=60)
+next(values)
+writer.terminate(); writer.wait()
+subprocess.run([sys.executable, "-c", WRITER.replace("UPDATE a SET b=8", "SELECT * FROM a")])
+release_items()
+try:
+    print(next(values))
+except flockfork.CloneFailedError as error:
+    print(error)"""
+    output = run_parent(view, script).stdout
+    assert output == "8\n" or ("genes.db" in output and "has changed" in output)
+
+
+def test_clone_lists_a_directory_that_it_has_written_and_that_has_lost_a_log(view):
+    view.run_script("mkdir data; echo old >data/old.log")
+    with view.start_fork() as fork:
+        view.run_script("rm data/old.log")
+        expression = "os.mkdir('data/__pycache__') or sorted(os.listdir('data'))"
+        assert fork.evaluate(expression) == ["__pycache__", "old.log"]
+        assert "old.log, or a" in fork.evaluate("os.path.getsize('data/old.log')")["failure"]

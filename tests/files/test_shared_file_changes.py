@@ -93,9 +93,11 @@ def test_change_between_tasks_fails_the_job(shared_pool, tmp_path, expression, s
 def test_logs_locks_and_own_files_fail_no_job(shared_pool, tmp_path):
     temporary_files = "d=$(mktemp -d); ls $d/a; ln -s $PWD/data/label $d/a; cat $d/a; rm -r $d"
     expression = f"""{GLOB}, os.path.exists('data/.label.lock'), os.path.isdir('results'),
+        [open(path).read() for path in glob.glob('hsperfdata_user/*')],
         subprocess.run({temporary_files!r}, shell=True, capture_output=True).stdout"""
     change = "rm data/old.log; touch data/new.log data/.label.lock; mkdir results"
-    setup = f"{CREATE}; touch data/old.log"
+    change += "; touch hsperfdata_user/2"
+    setup = f"{CREATE}; touch data/old.log; mkdir hsperfdata_user"
     exit_status, errors = run_job_with_change(shared_pool, tmp_path, expression, setup, change)
     assert exit_status == 0, errors
 

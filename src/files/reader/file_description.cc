@@ -183,13 +183,18 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
 // A checkpoint, which moves commits out of the log, changes the database itself.
 bool FileDescriber::IsDisposableDatabaseFile(int directory_fd, const std::string& name) const {
   const std::string database_name = GetDatabasePath(name);
+  if (database_name == name) return false;
+  // In this order, no checkpoint can fall between the two.
   struct statx status {};
-  if (database_name == name || !IsSqliteDatabase(directory_fd, database_name) ||
+  const bool has_file = ReadFileStatus(directory_fd, name.c_str(), AT_STATX_FORCE_SYNC, status);
+  struct statx database {};
+  if ((!has_file && errno != ENOENT) || !IsSqliteDatabase(directory_fd, database_name) ||
       faccessat(directory_fd, ".", W_OK, AT_EACCESS) != 0 ||
-      !ReadFileStatus(directory_fd, name.c_str(), AT_STATX_FORCE_SYNC, status)) {
+      !ReadFileStatus(directory_fd, database_name.c_str(), AT_STATX_FORCE_SYNC, database) ||
+      IsAfterFork(GetNanoseconds(database.stx_ctime))) {
     return false;
   }
-  return name.ends_with("-shm") || status.stx_size == 0 ||
+  return !has_file || name.ends_with("-shm") || status.stx_size == 0 ||
          IsAfterFork(GetInodeVersion(status).birth_time_ns());
 }
 

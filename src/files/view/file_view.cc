@@ -94,7 +94,7 @@ bool FileView::HasServedMounts(const proto::Descriptor& descriptor) const {
 
 bool FileView::HasSameSystemFiles(TimePoint deadline) {
   const TimePoint start_time = Clock::now();
-  deadline = start_time + std::min(kSystemWalkTimeout, (deadline - start_time) / 2);
+  deadline = start_time + std::min(kSystemWalkTimeout, (deadline - start_time) / 4);
   SystemFiles& own_files = SystemFiles::GetInstance();
   own_files.WaitForDigest(start_time);
   proto::FileQuery query;
