@@ -56,6 +56,16 @@ class ViewPool:
         with self.start_flockfork("run", "--", *command, clone_count, attempts, setup) as parent:
             yield EvaluatingFork(self.pool, parent)
 
+    def wait_for_own_usr(self, clone_count: int) -> None:
+        """Hosts with boot IDs serve /usr until they have walked it, which a cold disk delays."""
+
+        def has_own_usr() -> bool:
+            expression = "os.stat('/usr').st_dev != os.stat('/').st_dev"
+            with self.start_fork(clone_count) as fork:
+                return all(fork.evaluate(expression, index + 1) for index in range(clone_count))
+
+        wait_until(has_own_usr, timeout_seconds=240)
+
 
 class EvaluatingFork:
     """Controls evaluating_member.py."""

@@ -144,8 +144,8 @@ def test_clones_get_the_parent_version_of_a_file_deep_in_usr(run_pool):
                 return fork.evaluate(f"Path({path!r}).read_text(), {is_served}")
 
         expected = Path(path).read_text()
-        # It is served until both hosts have walked it.
-        wait_until(lambda: read_in_clone() == [expected, False])
+        view.wait_for_own_usr(clone_count=1)
+        assert read_in_clone() == [expected, False]
         pid = (view.pool.directory / "host1/pid").read_text().strip()
         view.run_program("nsenter", "-t", pid, "-m", "sed", "-i", "y/a/b/", path)
         assert read_in_clone() == [expected, True]
@@ -183,6 +183,7 @@ def test_tasks_get_the_packages_of_the_parent_after_an_upgrade_of_their_host(run
     script = "import os\n" + SCRIPT.replace("open(sys.argv[2]).read().split()[0]", label)
     with run_view_pool(run_pool, 2) as view:
         assign_boot_ids(view.pool, 2, mount_script)
+        view.wait_for_own_usr(clone_count=1)
 
         def upgrade_package():
             with open(view.pool.directory / "host1/status", "a") as status:

@@ -157,13 +157,7 @@ cluster.join_clones()"""
     with tempfile.TemporaryDirectory() as directory:
         settings = {"source_timeout_seconds": 8, "files.host_paths": [directory]}
         with run_view_pool(run_pool, 3, has_boot_ids=True, settings=settings) as view:
-
-            def has_own_usr():
-                with view.start_fork(clone_count=2) as fork:
-                    expression = "os.stat('/usr').st_dev != os.stat('/').st_dev"
-                    return fork.evaluate(expression, 1) and fork.evaluate(expression, 2)
-
-            wait_until(has_own_usr)
+            view.wait_for_own_usr(clone_count=2)
             parent = view.start_flockfork("run", "--", sys.executable, "-c", script, directory)
             fork_id = parent.stdout.readline().strip()
             wait_until(lambda: view.pool.read_json("inspect", fork_id)["memory_servers"][1:])
