@@ -9,7 +9,8 @@ Found by a tester (a model), area `clients`.
 **Fix.** If the start routine of every other thread is in OpenBLAS, the main thread gets a new ID and the workers keep theirs.
 `flockfork.fork` ends numexpr's workers, which `import pandas` starts, for the duration of the call. See [the design](../fork-detection.md).
 
-**Cost.** With numexpr, the parent and each clone start its workers again. Daemons of earlier releases reject such a descriptor.
+**Cost.** With numexpr, the parent and each clone start its workers again. After `import pandas`, a fork of two clones took 162, 154 and 155 ms before the change,
+and 175, 143 and 149 ms after it, on a loaded machine. Daemons of earlier releases reject such a descriptor.
 
 **Test.** `tests/python/test_clone_model.py`, which failed on the old code.
 

@@ -11,7 +11,8 @@ and `clone_of_dlopen_constructor_hangs_at_exit`.
 in the lock before the call. The dynamic linker's mutexes are found in its data, and updated before `ff_fork` returns.
 [The design](../fork-detection.md) has the other options.
 
-**Cost.** After such a fork, each lock call of the parent and the clones passes through a test and a jump. It was not measured.
+**Cost.** After such a fork, each lock call of the parent and the clones passes through a test and a jump. An uncontended lock and unlock took 5.0, 3.7 and 6.5 ns
+in a clone before the change, and 10.6, 5.8 and 9.9 ns after it. The builds alternated, at a load average of 140 on 32 cores.
 
 **Limit.** A lock keeps its former owner for a call through a pointer that was set at run time, or from a library that the clone has loaded, until another call has updated it.
 
