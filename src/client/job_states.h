@@ -10,6 +10,7 @@ namespace flockfork {
 inline constexpr size_t kMaxJobCallBytes = size_t{768} << 10;
 inline constexpr size_t kMaxJobUpdateBytes = size_t{512} << 10;
 inline constexpr size_t kMaxLogTailBytes = 4096;  // Also of a failure reason.
+inline constexpr int kStallReportSeconds = 10;    // A file system has stalled after this long.
 inline constexpr uint32_t kAllJobStates = UINT32_MAX;
 inline constexpr char kJobKillReason[] = "the job was killed";
 

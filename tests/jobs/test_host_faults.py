@@ -152,6 +152,20 @@ def test_jobs_wait_for_late_image_hosts_and_mounts_after_a_power_cut(site):
     site.assert_jobs_succeed()
 
 
+def test_controller_stays_through_a_short_stall_of_its_mount(site):
+    """A slow `fsync` of the job itself looks the same."""
+    remove_gates = site.start_gated_jobs("host0", 1)
+    (job_id,) = site.samples
+    client = site.volume.processes[site.inspect_jobs("controller_host")[0]]
+    client.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "has not answered" in site.inspect_jobs("wait_reason")[0])
+    assert site.site.run_command("wait", job_id, "--timeout=7", check=False).returncode == 124
+    client.send_signal(signal.SIGCONT)
+    remove_gates()
+    site.assert_jobs_succeed()
+    assert site.site.run_command("logs", job_id).stdout.count("controller of epoch") == 1
+
+
 def test_controller_stays_while_the_file_server_hangs(site):
     remove_gates = site.start_gated_jobs("host0", 1)
     (job_id,) = site.samples
@@ -168,4 +182,4 @@ def test_controller_stays_while_the_file_server_hangs(site):
     site.volume.processes["brick"].send_signal(signal.SIGCONT)
     remove_gates()
     site.assert_jobs_succeed()
-    assert "epoch 2" not in site.site.run_command("logs", job_id).stdout
+    assert site.site.run_command("logs", job_id).stdout.count("controller of epoch") == 1

@@ -4,6 +4,7 @@
 #include "base/sleep.h"
 #include "base/thread_start.h"
 #include "job_service/records/host_call.h"
+#include "job_service/records/job_rules.h"
 #include "job_service/records/peer_check.h"
 #include "job_service/scheduling/job_scheduler.h"
 #include "store/fork_store.h"
@@ -29,6 +30,7 @@ ControllerWatchdog::ControllerWatchdog(const HostContext& context, proto::JobRec
 absl::Status ControllerWatchdog::CheckController(const proto::JobUpdate& update) {
   const absl::MutexLock lock(&mutex_);
   fork_id_ = update.fork_id();
+  if (stall_reason_.empty()) stall_start_time_ = Clock::now() - kStallReportSeconds * 1s;
   stall_reason_ = update.stall_reason();
   return error_;
 }
@@ -42,7 +44,7 @@ void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
     failure_count = status.ok() ? 0 : failure_count + 1;
     const bool is_partitioned = failure_count >= kMinFailedProbeCount &&
                                 Clock::now() >= first_failure_time + kPartitionTimeout;
-    error = is_partitioned ? status : CheckStall(stop_token);
+    error = is_partitioned ? absl::UnavailableError(status.message()) : CheckStall(stop_token);
   }
   const absl::MutexLock lock(&mutex_);
   error_.Update(error);
@@ -70,7 +72,9 @@ absl::Status ControllerWatchdog::CheckNetwork() {
 
 std::string ControllerWatchdog::GetStallReason() {
   const absl::MutexLock lock(&mutex_);
-  return stall_reason_;
+  const bool is_due =
+      record_.has_ending_state() || Clock::now() >= stall_start_time_ + GetStallTimeout(record_);
+  return is_due ? stall_reason_ : "";
 }
 
 // While the file server itself hangs, the controller waits for it and keeps its work.
@@ -93,7 +97,7 @@ absl::Status ControllerWatchdog::CheckStall(const std::stop_token& stop_token) {
   if (!reply.ok() || !SleepUnlessStopped(kProbeInterval, stop_token) || GetStallReason().empty()) {
     return absl::OkStatus();
   }
-  return absl::UnavailableError(absl::StrCat(reason, ", but answers on ", host.name()));
+  return absl::DeadlineExceededError(absl::StrCat(reason, ", but answers on ", host.name()));
 }
 
 }  // namespace flockfork

@@ -20,14 +20,15 @@ class ControllerWatchdog {
   // `record` is that of the controller's claim.
   ControllerWatchdog(const HostContext& context, proto::JobRecord record);
 
-  // Takes the controller's last update, and returns an error once it must be replaced. Never
-  // blocks.
+  // Takes the controller's last update, and returns an error once it must be replaced. It is
+  // DeadlineExceeded for a stall. Never blocks.
   absl::Status CheckController(const proto::JobUpdate& update);
 
  private:
   void RunProbes(const std::stop_token& stop_token);
   absl::Status CheckNetwork();
   absl::Status CheckStall(const std::stop_token& stop_token);
+  // Returns an empty string until the stall has lasted long enough for a replacement.
   std::string GetStallReason();
 
   const HostContext& context_;
@@ -36,6 +37,7 @@ class ControllerWatchdog {
   absl::Mutex mutex_;
   std::string fork_id_ ABSL_GUARDED_BY(mutex_);
   std::string stall_reason_ ABSL_GUARDED_BY(mutex_);
+  TimePoint stall_start_time_ ABSL_GUARDED_BY(mutex_);
   absl::Status error_ ABSL_GUARDED_BY(mutex_);
 
   // Only thread_ uses these two.

@@ -11,6 +11,7 @@ constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMaxRetryDelay = 15s;
 // Exceeds the storage's own retries. A longer epoch has also waited for hosts or run long tasks.
 constexpr Duration kMaxCountedEpochDuration = 3min;
+constexpr Duration kFirstStallTimeout = 30s;
 constexpr int kMaxFailedHostCount = 64;
 
 void SetFailureReason(proto::JobRecord& record, const std::string& reason) {
@@ -91,6 +92,8 @@ void RetryJob(StoredJob& job, const proto::JobUpdate& update, int64_t now_unix_u
   }
   if (update.retry_cause() == proto::JobUpdate::POOL_FAULT) {
     record.set_wait_reason("waiting, because " + reason);
+  } else if (update.retry_cause() == proto::JobUpdate::STALL) {
+    record.set_stall_count(record.stall_count() + 1);
   } else if (record.retry_count() > 0) {
     const Duration epoch_duration =
         std::min<Duration>(update.epoch_ms() * 1ms, kMaxCountedEpochDuration);
@@ -156,6 +159,10 @@ Duration GetRetryDelay(const proto::JobRecord& record) {
   const uint32_t count = record.retry_count() + record.failed_attempt_count();
   if (count < 2) return 0s;
   return std::min(kMinRetryDelay * (1 << std::min(count - 2, 8U)), kMaxRetryDelay);
+}
+
+Duration GetStallTimeout(const proto::JobRecord& record) {
+  return kFirstStallTimeout * (1 << 2 * std::min(record.stall_count(), 8U));
 }
 
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name) {

@@ -11,7 +11,7 @@
 namespace flockfork {
 
 // One host's fault or a passing outage only delays a detached job. A controller that ends early
-//   - with its host, or during a fault of the pool, is replaced without limit;
+//   - with its host, by a stall or during a fault of the pool is replaced without limit;
 //   - with an error is replaced until errors have taken the job's retry timeout without progress;
 //   - by a crash, at a replaced file or during a cleanup, uses one of kMaxControllerAttempts.
 inline constexpr uint32_t kMaxControllerAttempts = 4;
@@ -33,6 +33,10 @@ void FinalizeJob(StoredJob& job, proto::JobSummary::State state, int64_t now_uni
 
 // Returns the backoff between the end of the job's last controller and the start of the next.
 Duration GetRetryDelay(const proto::JobRecord& record);
+
+// Returns how long a controller's file system may stall. The job's own writes can be the cause, on
+// each host in turn, so the time grows with each replacement until it exceeds theirs.
+Duration GetStallTimeout(const proto::JobRecord& record);
 
 // Gives the next epoch to a controller on `host_name`. Returns Aborted if the job needs none.
 absl::Status ClaimJob(StoredJob& job, const std::string& host_name);

@@ -85,6 +85,14 @@ TEST_F(JobRulesTest, FaultOfThePoolUsesNoAttemptButCrashesDo) {
   EXPECT_TRUE(job_.record.has_ending_state());
 }
 
+TEST_F(JobRulesTest, JobWhoseOwnWritesStallEachHostGetsTheTimeForThem) {
+  for (int count = 0; count < 5; ++count) {
+    EndEpoch(proto::JobUpdate::STALL, GetStallTimeout(job_.record));
+  }
+  EXPECT_GT(GetStallTimeout(job_.record), 1h);
+  EXPECT_FALSE(job_.record.has_ending_state());
+}
+
 TEST_F(JobRulesTest, FailedFenceOfCommitLeavesOutcomeUnknown) {
   job_.record.mutable_summary()->set_is_detached(true);
   job_.record.set_epoch(1);

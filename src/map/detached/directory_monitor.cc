@@ -5,25 +5,24 @@
 #include <future>
 #include <thread>
 
+#include "client/job_states.h"
 #include "storage/shared_path.h"
 
 namespace flockfork {
 namespace {
 
 constexpr Duration kProbeInterval = 2s;
-// Counted, and not read from a clock, so that a pause of this process is no stall.
-constexpr int kStallSeconds = 10;
 
 void WaitForAnswer(const std::filesystem::path& directory, JobRecorder& recorder) {
   const std::future<absl::Status> answer =
       std::async(std::launch::async, ProbeFileSystem, directory);
-  int seconds = 0;
+  int seconds = 0;  // Not read from a clock, so that a pause of this process is no stall.
   while (answer.wait_for(1s) != std::future_status::ready) {
-    if (++seconds != kStallSeconds) continue;
+    if (++seconds != kStallReportSeconds) continue;
     recorder.RecordStall(absl::StrFormat("the file system of %s has not answered for %d s",
-                                         directory.native(), kStallSeconds));
+                                         directory.native(), kStallReportSeconds));
   }
-  if (seconds >= kStallSeconds) recorder.RecordStall("");
+  if (seconds >= kStallReportSeconds) recorder.RecordStall("");
 }
 
 }  // namespace
