@@ -6,19 +6,41 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <future>
+#include <thread>
 
 #include "base/file_io.h"
 #include "base/installation.h"
 #include "base/random.h"
 #include "base/socket_pair.h"
+#include "base/thread_start.h"
+#include "base/time.h"
 #include "job_service/records/job_rules.h"
 #include "protocol/framing.h"
 #include "protocol/guest_protocol.h"
 
 namespace flockfork {
 
+// The child closes the daemon's descriptors, which include other jobs' inputs. That blocks on a
+// hung mount. A process that starts too late gets no order, and ends with the thread.
 absl::StatusOr<std::unique_ptr<ControllerProcess>> ControllerProcess::Start(
     const std::string& guest_socket_path, const proto::ControllerOrder& order) {
+  constexpr std::chrono::seconds kSpawnTimeout = 10s;
+  std::packaged_task task([guest_socket_path] { return SpawnProcess(guest_socket_path); });
+  auto result = task.get_future();
+  FF_RETURN_IF_ERROR(TryStartThread([&] { std::thread(std::move(task)).detach(); }));
+  if (result.wait_for(kSpawnTimeout) != std::future_status::ready) {
+    return absl::UnavailableError(absl::StrFormat(
+        "`flockfork run-job` has not started in %d s; a mount of this host can be hung",
+        kSpawnTimeout.count()));
+  }
+  FF_ASSIGN_OR_RETURN(std::unique_ptr<ControllerProcess> process, result.get());
+  FF_RETURN_IF_ERROR(SendFrame(process->GetSocketFd(), order));
+  return process;
+}
+
+absl::StatusOr<std::unique_ptr<ControllerProcess>> ControllerProcess::SpawnProcess(
+    const std::string& guest_socket_path) {
   std::unique_ptr<ControllerProcess> process(new ControllerProcess);
   FF_ASSIGN_OR_RETURN(SocketPair sockets, CreateSocketPair(SOCK_STREAM));
   process->socket_ = std::move(sockets.local);
@@ -45,8 +67,6 @@ absl::StatusOr<std::unique_ptr<ControllerProcess>> ControllerProcess::Start(
                                        arguments.data(), environment.data());
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return absl::ErrnoToStatus(error_number, "cannot execute " + program);
-  sockets.remote.Reset();
-  FF_RETURN_IF_ERROR(SendFrame(process->GetSocketFd(), order));
   return process;
 }
 

@@ -26,6 +26,8 @@ class ControllerProcess {
 
  private:
   ControllerProcess() = default;
+  static absl::StatusOr<std::unique_ptr<ControllerProcess>> SpawnProcess(
+      const std::string& guest_socket_path);
 
   pid_t pid_ = 0;
   UniqueFd socket_;
