@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: beside another thread, a pthread_atfork handler that only marks a generator for a later seed from the process ID is skipped.
 # Expected: a new seed, or a refusal. The control has one thread.
+# Symptom: clones with the parent's seed: expected 0, actual 1
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
 #include <errno.h>

@@ -4,6 +4,7 @@
 # each other's data.
 # Expected: each result is the clone's own, as with fork(2) children.
 # CONTROL=1 starts no second thread.
+# Symptom: results: expected 1 2 3, actual (\d) \1 \1
 . "$(dirname "$0")/../setup.sh" --hosts 4
 cat >parent.py <<'PYTHON'
 import flockfork, os, threading
