@@ -1,10 +1,12 @@
 """One expected failure for each open bug of the README's known issues.
 
-Each script exits with status 1 if its bug shows, and with 0 if it does not, which a race permits.
-Any other status fails the test. CONTROL=1 omits a script's trigger.
+Each script exits with status 1 if its bug shows, and its output must then match the expression of
+its comment "Symptom:". It exits with 0 if the bug does not show, which fails the test unless the
+script has a comment "Race:". Any other status fails the test. CONTROL=1 omits a script's trigger.
 """
 
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
@@ -31,9 +33,16 @@ def installation_prefix():
         yield prefix
 
 
-@pytest.mark.xfail(raises=KnownBugError, reason="see the known issues in README.md")
-@pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
-def test_known_bug(installation_prefix, script_path):
+def create_parameter(script_path):
+    is_strict = "\n# Race: " not in script_path.read_text()
+    reason = "see the known issues in README.md"
+    mark = pytest.mark.xfail(raises=KnownBugError, strict=is_strict, reason=reason)
+    return pytest.param(script_path, id=script_path.stem, marks=mark)
+
+
+@pytest.mark.parametrize("script_path", list(map(create_parameter, SCRIPT_PATHS)))
+def test_known_bug(installation_prefix, script_path, capfd):
+    (symptom,) = re.findall("(?m)^# Symptom: (.*)", script_path.read_text())
     environment = {
         **os.environ,
         "PREFIX": installation_prefix,
@@ -43,9 +52,10 @@ def test_known_bug(installation_prefix, script_path):
     }
     command = ["timeout", "--kill-after=20", "600", script_path]
     exit_status = subprocess.run(command, env=environment, stdin=subprocess.DEVNULL).returncode
-    if exit_status == 1:
+    output = "".join(capfd.readouterr())
+    if exit_status == 1 and re.search(symptom, output, re.MULTILINE):
         raise KnownBugError(script_path.stem)
-    assert exit_status == 0
+    assert exit_status == 0, output
 
 
 def test_readme_names_every_known_bug():

@@ -18,7 +18,9 @@ class KnownBugError(Exception):
     pass
 
 
-pytestmark = pytest.mark.xfail(raises=KnownBugError, reason="see the known issues in README.md")
+pytestmark = pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="see the known issues in README.md"
+)
 
 
 @pytest.fixture

@@ -4,6 +4,7 @@
 #   Only the program's source names the file, so the capture does not record its version.
 # Expected: the job succeeds, as at 3e673cad.
 # CONTROL=1 gives the server the hosts' time.
+# Symptom: status of the job: expected 0, actual 1
 # shellcheck source=/dev/null disable=SC2154,SC2016
 mount_point=$(mktemp -d) || exit 2
 . "$(dirname "$0")/../setup.sh" --hosts 3 --set "files.host_paths=[\"$mount_point\"]"

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: the only clone of a job with --clones 1 runs on a host whose mount hangs. The job waits forever beside an idle, healthy host.
 # Expected: one host's hung mount only delays the job. The control has --clones 2.
+# Symptom: status of map: expected 0, actual 124
+# Race: the clone must start on the host with the hung mount.
 root_directory=$(mktemp -d) && shared=$root_directory/shared || exit 2
 . "$(dirname "$0")/../setup.sh" --hosts 3 --host-directory "$shared" --set "files.host_paths=[\"$shared\"]"
 trap 'flockfork local down >/dev/null; rm -rf "$work_directory" "$root_directory"' EXIT

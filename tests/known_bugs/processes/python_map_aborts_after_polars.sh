@@ -1,6 +1,7 @@
 #!/bin/bash
 # Each clone aborts with a deadlock once the parent has run a Polars query. A multiprocessing fork pool hangs too.
 # CONTROL=1 runs no query in the parent before the call.
+# Symptom: item . failed: .* signal 6
 . "$(dirname "$0")/../setup.sh" --hosts 3
 cat >program.py <<'PYTHON'
 import os, flockfork, polars

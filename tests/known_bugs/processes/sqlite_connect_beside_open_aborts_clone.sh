@@ -3,6 +3,8 @@
 # own sqlite3.connect to a file waits for the mutex of SQLite's VFS, and the clone aborts.
 # Expected: all of up to 40 jobs return their row.
 # CONTROL=1 starts no such thread.
+# Symptom: item 0 failed: .* signal 6
+# Race: the thread must hold the mutex at the fork.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import contextlib, flockfork, os, sqlite3, threading

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: open files are hashed up to 256 MiB in total, so an append to the second of two smaller files fails the clone.
 # Expected: the clone reads the unchanged bytes.
+# Symptom: page source lost: file pages
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set source_timeout_seconds=5 --set standby=false
 cat >parent.py <<'PYTHON'
 import flockfork, glob, os

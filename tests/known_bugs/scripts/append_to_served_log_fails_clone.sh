@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a clone fails if it opens a served file for appending after its parent has appended to it.
 # Expected: the clone succeeds. It reads no byte of the file.
+# Symptom: job.log, or a directory above it, has changed
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set files.serve_all_mounts=true
 cat >parent.py <<'PYTHON'
 import flockfork, os

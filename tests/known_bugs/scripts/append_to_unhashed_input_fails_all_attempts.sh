@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: after an append to an inherited file above 256 MiB, of which the clone reads only earlier bytes, all attempts fail.
 # Expected: the clone commits the unchanged bytes.
+# Symptom: page source lost: file pages
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set source_timeout_seconds=5
 cat >parent.py <<'PYTHON'
 import flockfork, os

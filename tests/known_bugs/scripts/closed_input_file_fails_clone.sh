@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: an append to a reopened file fails the attempt although the clone has closed the file.
 # Expected: the clone succeeds. An append changes no byte that it has read.
+# Symptom: mapped or open, changed after the fork
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, os

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: map refuses concatenated mates with equal names, although the program deduplicates by the whole header.
 # Expected: the output of a plain run. The control's mates have different names.
+# Symptom: exit status of map: expected 0, actual 1
 . "$(dirname "$0")/../setup.sh" --hosts 2
 second_name='read'
 [ "${CONTROL:-0}" = 1 ] && second_name=mate

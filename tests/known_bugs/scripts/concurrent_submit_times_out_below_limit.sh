@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: ff_submit_task with timeout_ms 0 returns -ETIMEDOUT far below the queue's limits while another thread submits.
 # In the control, the threads run one after the other.
+# Symptom: failed submissions: expected 0, actual [1-9]
+# Race: two threads must submit at once.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
 #include <flockfork.h>

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: a daemon whose allocation keeps failing aborts, which ends all clones of its host.
 # Expected: only the call that needs the memory fails. The control sets no limit.
+# Symptom: process ID of the daemon: expected \d+, actual 0
+# Race: the daemon must need a new allocation.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import contextlib, mmap, resource, sys

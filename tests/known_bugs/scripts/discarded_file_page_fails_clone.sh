@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: the attempt fails at an access to a page of the program's data segment that the parent wrote and the clone discarded.
 # Expected: the clone reads the file's byte. The control does not write.
+# Symptom: succeeded clones: expected 1, actual 0
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a temporary directory that the program has created before its fork point stays after a failed job.
 # Expected: it is deleted, as in a plain run that fails. In the control, the job succeeds.
+# Symptom: temporary directories: expected , actual tmp
 . "$(dirname "$0")/../setup.sh" --hosts 2
 printf '>read\nACGT\n' >reads.fa
 mkdir scratch

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: in a task of map, a signal handler without SA_RESTART makes an open by the program's own syscall instruction fail with EINTR.
 # Expected: every open succeeds, as in a plain run. The control sets SA_RESTART.
+# Symptom: failed opens: expected 0, actual [1-9]
+# Race: a signal must arrive during an open.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 printf '@r\nACGT\n+\nIIII\n' >reads.fq
 echo 'long open_inline(const char* path, long flags) {

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: a fork makes another thread's blocked recvmsg with MSG_WAITALL and a control buffer return a partial count.
 # Expected: the call waits for all its bytes. The control does not fork.
+# Symptom: expected ab, actual a$
+# Race: the thread must be blocked at the fork.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, os, select, socket, threading, time

@@ -2,6 +2,8 @@
 # Defect: beside one host with a full disk, a fork that needs all three healthy hosts starves behind other users' small forks,
 # once healthy hosts have refused it too. Restarts of small forks cause such refusals.
 # Expected: it starts within seconds. In the control, that host is drained instead.
+# Symptom: wide fork's parent: expected 0, actual [1-9]
+# Race: a small fork must always be running.
 . "$(dirname "$0")/../setup.sh" --hosts 5 --disk-mib 400 --set max_clone_count=1
 cat >guest.c <<'C'
 #include <flockfork.h>

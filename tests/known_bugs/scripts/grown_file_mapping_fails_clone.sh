@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a clone fails when it reads the part that mremap has added to an inherited file mapping.
 # Expected: it reads the file's bytes. The control grows the mapping before the fork.
+# Symptom: succeeded clones: expected 1, actual 0
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'
 #define _GNU_SOURCE

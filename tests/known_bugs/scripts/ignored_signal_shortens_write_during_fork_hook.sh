@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: a parent with shared memory calls flockfork.map, and another thread starts a blocking write during the fork hooks; an ignored signal then ends that write with a partial count.
 # Expected: the parent continues unchanged. The control has no shared memory.
+# Symptom: expected 1000000, actual \d+
+# Race: the signal must arrive during the write.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, mmap, os, subprocess, threading

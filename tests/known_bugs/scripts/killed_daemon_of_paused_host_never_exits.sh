@@ -2,6 +2,8 @@
 # Defect: SIGKILL does not end the daemon of a paused host while it hashes a clone's served file for
 # a nested fork, because the stopped init process keeps /dev/fuse open. The daemon cannot restart.
 # Expected: the daemon exits. The control leaves the pause out. A round has the defect only by chance.
+# Symptom: expected 0, actual 124
+# Race: the daemon must be killed during a read.
 . "$(dirname "$0")/../setup.sh" --hosts 4 --link-mbit 50 --set transport.prefetch=false --set source_timeout_seconds=3
 cat >guest.c <<'C'
 #define _GNU_SOURCE

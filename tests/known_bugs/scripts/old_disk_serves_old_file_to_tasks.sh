@@ -2,6 +2,7 @@
 # Defect: the first host of a detached parent returns with an old copy of a local disk. A task reads a version of a
 #   file from before the capture, which lies below neither an argument nor the working directory, and the job succeeds.
 # Expected: the task reads the file of the capture, or the job fails and names the path.
+# Symptom: expected GRCh38, actual GRCh37
 [ -n "$IS_IN_MOUNT_NAMESPACE" ] || IS_IN_MOUNT_NAMESPACE=1 exec unshare --mount "$0" "$@"
 mount --make-rshared / || exit 2
 . "$(dirname "$0")/../setup.sh" --hosts 4 --host-directory local

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: clones that all wait for a message of their dead parent wait forever if they have a SIGALRM handler, although no alarm is pending.
 # Expected: the calls fail, and the fork ends. The control installs no handler.
+# Symptom: flockfork wait: expected 0, actual 124
 . "$(dirname "$0")/../setup.sh" --hosts 3
 cat >parent.py <<'PYTHON'
 import flockfork, os, signal

@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: pages fill the queue of a link of 1 Mbit/s, so its host cannot renew its lease and loses its attempt.
 # Expected: no clone fails within 25 s. In the control that link has 20 Mbit/s.
+# Symptom: failed clones: expected 0, actual [1-9]
+# Race: pages must fill the link's queue.
 . "$(dirname "$0")/../setup.sh" --hosts 5 --link-mbit 1000 --set standby=false
 flockfork local link host2 --link-mbit "$([ -n "$CONTROL" ] && echo 20 || echo 1)" || exit 2
 cat >parent.py <<'PYTHON'

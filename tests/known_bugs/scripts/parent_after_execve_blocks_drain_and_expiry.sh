@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a parent that has called execve has no handle, but the handle counts as open until the process exits.
 # Expected: `drain` does not wait for that parent to read its results. The control closes the handle before execve.
+# Symptom: exit status of drain: expected 0, actual 124
 . "$(dirname "$0")/../setup.sh" --hosts 4
 cat >parent.py <<'PYTHON'
 import flockfork, os

@@ -2,6 +2,7 @@
 # Defect: if a clone has inherited an acquired multiprocessing lock, such as that of a terminated Pool, the clones of
 # its flockfork.map get SIGSEGV in sem_post.
 # Expected: map returns its values. In the control, the parent has no Pool.
+# Symptom: CloneFailedError: .* clone 1 failed
 . "$(dirname "$0")/../setup.sh" --hosts 3
 values=$(timeout 240 flockfork run -- python3 -c 'import multiprocessing, os, flockfork
 if not os.environ.get("CONTROL"):

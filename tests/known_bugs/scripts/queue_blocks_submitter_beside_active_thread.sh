@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: ff_submit_task waits forever if the owner of a standalone queue submits all tasks before it receives, and has another thread in a timed wait.
 # Expected: the outputs wait on disk, as for a parent's own queue. The control has no such thread.
+# Symptom: submitted tasks: expected 40, actual \d+
+# Race: the other thread must be active at each check.
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >guest.c <<'C'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: the C library's shmdt and madvise(MADV_FREE) give EINVAL for inherited memory.
 # Expected: both return 0, as in the parent. The control calls them there.
+# Symptom: expected 0 0, actual -1 -1
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import ctypes, flockfork, mmap, os

@@ -2,6 +2,8 @@
 # Defect: `flockfork remove OUTER` exits 0 if the killed clone's host needs over 5 s to fetch the image for a nested fork.
 # The memory server then leaves, and the nested clone fails with "page source lost".
 # Expected (docs/commands.md#kill-and-remove): `remove` fails, and the nested clone succeeds. CONTROL=1 uses `kill`.
+# Symptom: page source lost
+# Race: the removal must overlap the fetch.
 . "$(dirname "$0")/../setup.sh" --hosts 4 --link-mbit 20 --set source_timeout_seconds=10
 cat >guest.c <<'C'
 #include <flockfork.h>

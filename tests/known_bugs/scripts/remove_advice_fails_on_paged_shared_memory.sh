@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: in a clone, MADV_REMOVE fails with EPERM on shared memory of which over 64 MiB are not resident.
 # Expected: it succeeds, as in the parent. The control has 1 MiB.
+# Symptom: succeeded clones: expected 1, actual 0
 state_directory=$(realpath "$(dirname "$0")/../../state")
 . "$(dirname "$0")/../setup.sh" --hosts 3
 cat >guest.c <<'C'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: the parent's daemon restarts between two reads of one result. The result never counts as collected, so the fork never expires.
 # Expected: the fork expires. The control keeps the daemon running.
+# Symptom: max_age_seconds: expected 0, actual [1-9]
 . "$(dirname "$0")/../setup.sh" --hosts 2 --set retention.max_age_seconds=1
 cat >parent.py <<'PYTHON'
 import flockfork, os, subprocess

@@ -2,6 +2,7 @@
 # Defect: a clone forks and then creates its first file in a served directory. Its own clone fails
 # at an unchanged file of that directory.
 # Expected: the nested clone reads the file, as a clone of the first fork does.
+# Symptom: data, or a directory above it, has changed
 . "$(dirname "$0")/../setup.sh" --hosts 3 --set files.serve_all_mounts=true
 cat >parent.py <<'PYTHON'
 import flockfork, os

@@ -2,6 +2,7 @@
 # Defect: the clock of a served file system's server lags 30 s. A file that is rewritten after the fork
 #   counts as unchanged, and the clone reads the later bytes.
 # Expected: it reads the bytes of the fork instant, or its attempt fails and names the change.
+# Symptom: expected old, actual new
 mirror_path=$(realpath "$(dirname "$0")/../../files/mirror_file_system.py")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 mkdir export server && echo old >export/ref.fa || exit 2

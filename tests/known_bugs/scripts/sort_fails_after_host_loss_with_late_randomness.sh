@@ -1,6 +1,8 @@
 #!/bin/bash
 # Defect: map --sort into a FIFO fails if a host is lost during the merge, and a program without a profile aligns at random only beyond the split check's sample.
 # Expected: a fault of another host only delays a job.
+# Symptom: differently when it ran again
+# Race: the host must be lost during the merge.
 . "$(dirname "$0")/../setup.sh" --hosts 3
 seq -f $'>read%g\nACGT' 40000 >reads.fa
 cat >align.py <<'PYTHON'

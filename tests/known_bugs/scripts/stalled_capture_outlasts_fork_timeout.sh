@@ -1,6 +1,7 @@
 #!/bin/bash
 # A thread of the parent waits in posix_spawn, where it cannot be stopped; ff_fork returns 1 s after its timeout.
 # Expected: it returns at its timeout. The control has no such thread.
+# Symptom: expected punctual, actual late
 . "$(dirname "$0")/../setup.sh" --hosts 2
 mkfifo fifo || exit 2
 cat >parent.c <<'C'

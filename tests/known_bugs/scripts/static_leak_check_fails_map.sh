@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: with AddressSanitizer's default leak check, a program without leaks fails for allocations of the shim.
 # The control sets detect_leaks=0.
+# Symptom: AddressSanitizer: .* leaked
 . "$(dirname "$0")/../setup.sh" --hosts 2
 generate_lanes
 cat >program.c <<'C'

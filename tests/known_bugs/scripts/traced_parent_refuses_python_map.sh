@@ -1,6 +1,7 @@
 #!/bin/bash
 # A parent with another running thread and shared memory runs under a tracer that does not follow children; flockfork.map is refused, because the daemon stops the parent's threads.
 # Expected: the map runs. The control has no shared memory.
+# Symptom: is traced by process
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, mmap, os, threading, time

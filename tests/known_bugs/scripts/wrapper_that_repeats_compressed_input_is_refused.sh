@@ -1,6 +1,7 @@
 #!/bin/bash
 # Defect: a wrapper passes its .gz input to the program twice. The job is refused for a derived path, although none is derived.
 # Expected: the same output as for the uncompressed input.
+# Symptom: gets the input more often than the command names it
 . "$(dirname "$0")/../setup.sh" --hosts 3
 generate_lanes
 gzip -k a_1.fq || exit 2
