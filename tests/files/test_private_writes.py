@@ -1,6 +1,7 @@
 """A clone's writes to served paths are its own, and stay with its log."""
 
 import io
+import shutil
 import sys
 import tarfile
 from pathlib import Path
@@ -124,6 +125,9 @@ def test_writer_that_fills_the_disk_fails_no_other_clone(run_pool, file):
         assert small_writer.evaluate("Path('small').write_text('small')") == 5
         with view.start_fork(setup=WRITER_SETUP, prefix=AS_USER) as large_writer:
             assert "has written the most" in str(large_writer.evaluate(f"write_until_full({file})"))
+        # The result needs the space of the deleted layers.
+        path = f"/proc/{view.pool.get_daemon_pid('host1')}/root{view.pool.directory}/host1/data"
+        wait_until(lambda: shutil.disk_usage(path).free > 200 << 20)
         small_writer.evaluate("cluster.commit_result(b'result')")
         member = small_writer.inspect_fork()["members"][-1]
         assert member["state"] == "succeeded", member["failure_reason"]
