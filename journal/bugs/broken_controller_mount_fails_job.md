@@ -10,4 +10,4 @@ Found by a tester (a model), area `storage`.
 
 **Cost.** One `statfs` and `statx` for each directory of a failing job.
 
-**Test.** `test_fault_of_one_host_only_delays_jobs` with `broken_mount` and `missing_mount`.
+**Test.** `test_fault_of_one_host_only_delays_jobs` with `broken_mount` and `missing_mount`. In the scheduler's role those cases also pass without the fix, since their first error was already retried; only the script, whose controller wrote the output itself, showed the bug.

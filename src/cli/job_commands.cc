@@ -93,6 +93,9 @@ Json DescribeJob(const JobSummary& job) {
   if (job.state() == JobSummary::SUCCEEDED && job.read_count() == 0 && job.cpu_us() == 0) {
     row["read_count"] = row["cpu_seconds"] = nullptr;
   }
+  if (job.state() != JobSummary::SUCCEEDED && job.read_count() > 0 && job.cpu_us() == 0) {
+    row["cpu_seconds"] = nullptr;  // Only its ended controller knew it.
+  }
   row["submitted_at"] = FormatTime(job.submitted_unix_us());
   row["started_at"] = FormatTime(job.started_unix_us());
   row["finished_at"] = FormatTime(job.finished_unix_us());

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from file_views import run_view_pool
+from jobs.job_samples import Sample
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
 from local_pool import get_guest_path, wait_until
 from storage.s3_server import format_s3_variables, run_s3_server
@@ -142,6 +143,16 @@ def test_end_of_a_fork_ends_the_job_of_a_paused_controller(site, command):
     assert site.run_command("wait", job_id, check=False).returncode == 1
     assert json.loads(sample.report_path.read_text())["fork_id"] == job["fork_id"]
     assert not sample.output_path.exists() and not list_temporary_files(sample)
+
+
+def test_report_of_a_killed_job_has_its_reads(site):
+    sample, gate_path = site.create_gated_sample()
+    sample = Sample(sample.output_path, 200_000, {199_999: f"wait {gate_path}"})
+    job_id = site.submit_job(sample)
+    wait_until(lambda: site.pool.read_json("inspect", job_id)["read_count"], 120)
+    site.run_command("kill", job_id)
+    for fields in (json.loads(sample.report_path.read_text()), *site.list_jobs(sample)):
+        assert fields["read_count"] > 0 and fields["cpu_seconds"] is None
 
 
 def test_kill_of_a_fork_fences_a_map_without_its_daemon(site):

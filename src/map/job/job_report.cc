@@ -125,13 +125,15 @@ void FinishFailedJob(const MapOptions& options, const JobProgress& progress,
   // The reader of a stream may never come, or have the partial output.
   if (!options.report_path.empty() && !IsStreamOutput(options.report_path) &&
       CheckReportPath(options).ok()) {
-    const nlohmann::ordered_json report = {{"version", kReportVersion},
-                                           {"job_id", recorder.GetJobId()},
-                                           {"state", GetJobStateName(state)},
-                                           {"failure_reason", reason},
-                                           {"fork_id", progress.fork_id},
-                                           {"read_count", CountWrittenReads(progress)},
-                                           {"cpu_seconds", static_cast<double>(cpu_us) / 1e6}};
+    nlohmann::ordered_json report = {{"version", kReportVersion},
+                                     {"job_id", recorder.GetJobId()},
+                                     {"state", GetJobStateName(state)},
+                                     {"failure_reason", reason},
+                                     {"fork_id", progress.fork_id},
+                                     {"read_count", CountWrittenReads(progress)},
+                                     {"cpu_seconds", static_cast<double>(cpu_us) / 1e6}};
+    // The pool has ended the job, and only its lost controller knew the time.
+    if (cpu_us == 0 && CountWrittenReads(progress) > 0) report["cpu_seconds"] = nullptr;
     const std::string text =
         report.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
     // Through the record, a successor fences this report too.
