@@ -28,3 +28,5 @@ on a nearly empty disk. The rate is now the lower of two samples, and its share 
 restart, as before. That is by reading: on the local pool's tmpfs, an allocation is no faster than a write.
 
 **Test.** `test_writer_that_fills_the_disk_fails_no_other_clone`, with a named and an unlinked file. Both failed on the old code.
+
+An attempt to show the remaining case failed: in three runs with one `fallocate` of 485 MiB on a disk of 500, and three with all but 1 MiB of the free space, the other user's clone committed.

@@ -11,4 +11,4 @@ archived or reported. The rule needs SQLite's header, because other programs can
 
 **Test.** `test_database_is_a_written_file_only_after_a_write`.
 
-The kernel still makes the copy: even with `metacopy`, it copies the data at such an open. `mode=ro` avoids that.
+The kernel still makes the copy: even with `metacopy`, it copies the data at such an open. `mode=ro` avoids that. `sqlite_reader_copies_served_database.sh` shows the copy, as an expected failure.
