@@ -24,3 +24,5 @@ A tester (a model), area `clients`, found two more gaps. `tests/python/test_clon
 
 A tester (a model) then showed four regressions of that version. Treating pipes like files hung the commit and the exit behind a thread that was blocked in a write, and closed asyncio's transports, which raised.
 Pipes are now only flushed, only at the exit, and not behind another thread's lock. A file that another thread closed during the commit raised, and an inherited read-only shelf was written.
+
+The next tester showed that this had lost a gzip file's and a C stream's data on a pipe again. Both are now completed in the same way (`test_compressor_and_c_stream_on_pipes`).

@@ -50,6 +50,13 @@ def _is_writer_type(candidate: type) -> bool:
     return "write" in names and "close" in names
 
 
+def _select_encoders(files: list[Any]) -> list[Any]:
+    """Returns each before those that it wraps."""
+    io_types = (io.TextIOWrapper, io.FileIO, *_BUFFER_TYPES)
+    encoders = [file for file in files if not issubclass(type(file), io_types)]
+    return sorted(encoders, key=get_wrapper_depth, reverse=True)
+
+
 def _find_databases() -> list[Any]:
     """Returns shelves first. Those of dbm.dumb keep no descriptor, so a clone can inherit one that
     its parent writes."""
@@ -79,12 +86,8 @@ def _list_output_files(fds: set[int]) -> list[Any]:
         if _is_writer_type(entry) or issubclass(entry, container_types)
     ])
     files = [file for file in instances if _writes_to(file, fds)]
-    io_types = (io.TextIOWrapper, io.FileIO, *_BUFFER_TYPES)
-    encoders = [file for file in files if not issubclass(type(file), io_types)]
     return [
-        *databases,
-        *sorted(encoders, key=get_wrapper_depth, reverse=True),
-        *select_instances(instances, *container_types),
+        *databases, *_select_encoders(files), *select_instances(instances, *container_types),
         *select_instances(files, io.TextIOWrapper), *select_instances(files, *_BUFFER_TYPES),
     ]
 
@@ -95,27 +98,36 @@ def _flush_files(files: list[Any]) -> None:
             file.flush()
 
 
-def _flush_pipe(file: Any, is_finished: threading.Event) -> None:
-    with contextlib.suppress(OSError, ValueError):  # As in a plain run, the reader can have left.
-        file.flush()
-    is_finished.set()
+def _write_to_pipe(write: Callable[[], object]) -> None:
+    """Waits for the reader, but not for the lock of a thread that is blocked in a write."""
+
+    def call_write() -> None:
+        with contextlib.suppress(OSError, ValueError):  # The reader can have left.
+            write()
+
+    thread = threading.Thread(target=call_write, daemon=True)
+    thread.start()
+    while thread.is_alive():
+        thread.join(_LOCK_TIMEOUT_SECONDS)
+        with contextlib.suppress(OSError):  # The thread has exited.
+            if is_waiting_for_thread(Path(f"/proc/self/task/{thread.native_id}")):
+                return
 
 
 def _flush_pipes() -> None:
-    """Waits for their readers, but not for the lock of a thread that is blocked in a write."""
+    """Closes only the encoders of the io module. Other wrappers, such as asyncio's, can raise."""
     if not (fds := _list_output_descriptors(stat.S_ISFIFO)):
         return
-    for base in (io.TextIOWrapper, io.BufferedWriter):
-        for file in find_instances(list_subclasses(base)):
-            if not _writes_to(file, fds):
-                continue
-            is_finished = threading.Event()
-            thread = threading.Thread(target=_flush_pipe, args=[file, is_finished], daemon=True)
-            thread.start()
-            while not is_finished.wait(_LOCK_TIMEOUT_SECONDS):
-                with contextlib.suppress(OSError):  # The thread has exited.
-                    if is_waiting_for_thread(Path(f"/proc/self/task/{thread.native_id}")):
-                        break
+    types = [entry for entry in list_subclasses(object) if _is_writer_type(entry)]
+    instances = select_instances(find_instances(types), io.IOBase)
+    files = [file for file in instances if _writes_to(file, fds)]
+    for file in select_instances(files, io.TextIOWrapper):
+        _write_to_pipe(file.flush)
+    for file in _select_encoders(files):
+        _write_to_pipe(file.close)
+    for file in select_instances(files, *_BUFFER_TYPES):
+        _write_to_pipe(file.flush)
+    _write_to_pipe(partial(_flush_c_streams, None))
 
 
 def _flush_native_files() -> None:

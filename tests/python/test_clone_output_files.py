@@ -163,3 +163,19 @@ def test_inherited_shelf_is_not_written(run_script):
                 print(shelf["count"], file=(output := open("output", "w")))
                 cluster.commit_result(b"")
     """)
+
+
+def test_compressor_and_c_stream_on_pipes(run_script):
+    run_script("""
+        import ctypes, gzip
+        os.mkfifo("gzip"), os.mkfifo("stdio")
+        with fork() as cluster:
+            if cluster.is_clone:
+                (archive := gzip.open("gzip", "wt")).write("rows")
+                libc = ctypes.CDLL(None)
+                libc.fopen.restype = ctypes.c_void_p
+                libc.fputs(b"rows", ctypes.c_void_p(libc.fopen(b"stdio", b"w")))
+            else:
+                files = [gzip.open("gzip", "rt"), open("stdio")]
+                assert [file.read() for file in files] == ["rows", "rows"]
+    """)
