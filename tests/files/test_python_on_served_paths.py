@@ -120,12 +120,3 @@ except flockfork.CloneFailedError as error:
     print(error)"""
     output = run_parent(view, script).stdout
     assert output == "8\n" or ("genes.db" in output and "has changed" in output)
-
-
-def test_clone_lists_a_directory_that_it_has_written_and_that_has_lost_a_log(view):
-    view.run_script("mkdir data; echo old >data/old.log")
-    with view.start_fork() as fork:
-        view.run_script("rm data/old.log")
-        expression = "os.mkdir('data/__pycache__') or sorted(os.listdir('data'))"
-        assert fork.evaluate(expression) == ["__pycache__", "old.log"]
-        assert "old.log, or a" in fork.evaluate("os.path.getsize('data/old.log')")["failure"]

@@ -15,7 +15,6 @@
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
 #include "files/source/mapped_writes.h"
-#include "files/sqlite_files.h"
 #include "files/system_files.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
@@ -141,7 +140,7 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
   return *has_other_mount ? MakeChangedFileError(query.path()) : absl::OkStatus();
 }
 
-// A removed name stays in its listing, without a version, and any use of it fails the attempt.
+// A removed name stays in its listing, without attributes, and its lookup fails the attempt.
 absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
   const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
@@ -167,12 +166,6 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
     entry.set_type(is_directory ? DT_DIR : DT_REG);  // Spares a directory walk the lookup.
     entry.set_inode(UINT32_MAX);                     // readdir(3) skips the inode number 0.
     entry.set_listing_index(entries.size() - 1);
-    // overlayfs looks up each name when it lists a directory that the clone has written to. The
-    // reader decides about the side files of a database.
-    if (GetDatabasePath(name) != name) continue;
-    entry.mutable_attributes()->set_mode(DTTOIF(entry.type()));
-    entry.mutable_attributes()->set_link_count(1);
-    entry.mutable_attributes()->set_has_changed(true);
   }
   std::sort(entries.pointer_begin(), entries.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });

@@ -194,7 +194,6 @@ fuse_entry_param ViewFileSystem::RegisterNode(FileNode node) {
   fuse_entry_param entry{.attr_timeout = kCacheSeconds, .entry_timeout = kCacheSeconds};
   if (node.attributes == nullptr) return entry;
   entry.attr = ToFileStatus(*node.attributes);
-  if (!node.attributes->has_version()) entry.attr_timeout = 0;  // It has been removed.
   const auto [position, is_new] = node_ids_.try_emplace(node.attributes, nodes_.size() + 1);
   if (is_new) nodes_.push_back(std::move(node));
   entry.ino = position->second;
@@ -218,13 +217,8 @@ void ViewFileSystem::HandleLookup(fuse_req_t request, const FileNode& directory,
 
 void ViewFileSystem::HandleGetattr(fuse_req_t request, const FileNode& node,
                                    fuse_file_info* /*file*/) {
-  RunOperation(request, [=, &node](const Fetcher& /*fetcher*/) -> absl::StatusOr<Reply> {
-    if (!node.attributes->has_version()) return MakeChangedFileError(node.path);
-    return [=, &node] {
-      const struct stat status = ToFileStatus(*node.attributes);
-      fuse_reply_attr(request, &status, kCacheSeconds);
-    };
-  });
+  const struct stat status = ToFileStatus(*node.attributes);
+  fuse_reply_attr(request, &status, kCacheSeconds);
 }
 
 void ViewFileSystem::HandleReadlink(fuse_req_t request, const FileNode& link) {
