@@ -26,3 +26,6 @@ A tester (a model) then showed four regressions of that version. Treating pipes 
 Pipes are now only flushed, only at the exit, and not behind another thread's lock. A file that another thread closed during the commit raised, and an inherited read-only shelf was written.
 
 The next tester showed that this had lost a gzip file's and a C stream's data on a pipe again. Both are now completed in the same way (`test_compressor_and_c_stream_on_pipes`).
+
+**Open.** That tester also noted that a clone fails if it opens a shelf with `"r"` and `writeback=True`, reads an entry and leaves it open. An explicit `close` raises too, but a plain run's exit ignores that.
+`dbm.ndbm` does not tell whether it is read-only.

@@ -136,6 +136,7 @@ def test_task_fails_although_its_quota_has_room_again(run_pool):
         view.run_program(*prefix, "btrfs", "qgroup", "limit", "none", directory / "data")
         view.run_program(*prefix, "truncate", "-s0", flag_path.removesuffix("flag") + "out")
         assert "data_directory has been full" in job.communicate(timeout=120)[1]
+        assert job.returncode == 1
 
 
 def test_task_that_ignores_the_quota_of_a_subvolume_fails(run_pool):
