@@ -204,8 +204,9 @@ absl::StatusOr<PoolSnapshot> SchedulerDriver::ReadPool() const {
         RunOperations(context_.etcd, {MakeCountRead(kQueuedForkPrefix)}, GetEtcdDeadline()));
     pool.has_queued_forks = reads[0].range().count() > 0;
   }
-  pool.has_recent_stall = !context_.registry.HasLease() ||
-                          context_.registry.GetLastExpiryTime() > Clock::now() - kLeaseTtl;
+  // A stall before this daemon's start can have cost the other hosts their leases.
+  const TimePoint stall_time = std::max(context_.registry.GetLastExpiryTime(), creation_time_);
+  pool.has_recent_stall = !context_.registry.HasLease() || stall_time > Clock::now() - kLeaseTtl;
   return pool;
 }
 

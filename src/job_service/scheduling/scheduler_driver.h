@@ -33,6 +33,7 @@ class SchedulerDriver {
   absl::Status WakeStandbys();
 
   const HostContext& context_;
+  const TimePoint creation_time_ = Clock::now();
   std::atomic<TimePoint> candidacy_end_time_ = TimePoint::min();
   std::atomic<TimePoint> last_peer_time_ = TimePoint::min();  // When CheckPeers last succeeded.
 

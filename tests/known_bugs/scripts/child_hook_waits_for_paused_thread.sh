@@ -1,7 +1,7 @@
 #!/bin/bash
 # Defect: a parent with shared memory has an after_in_child hook that takes a multiprocessing.Lock, which another thread holds for 50 ms at a time; flockfork.map pauses that thread, so the child deadlocks until the timeout.
 # Expected: the map succeeds, as after os.fork. The control has no shared memory.
-# Symptom: its handlers timed out
+# Symptom: actual \[Errno 110\] .* timed out
 . "$(dirname "$0")/../setup.sh" --hosts 2
 cat >parent.py <<'PYTHON'
 import flockfork, mmap, multiprocessing, os, threading, time
