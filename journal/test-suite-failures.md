@@ -30,3 +30,7 @@ GCC accepted two constructs that the sanitizers' Clang 14 does not: `std::ranges
 The watchdog's unit test failed under ThreadSanitizer only after earlier tests had left the thread `ff-fanotify`, and passed 6 of 6 runs alone. It now runs in a new process, with the same assertions.
 
 The publication test's `detached-crash` case failed once. It waited until no temporary file was left, then listed them again, and found the staging directory of epoch 3, the live successor. The cause is from reading the test and the log; the race was not forced. The test now lists them again only after a timeout.
+
+`test_clone_whose_first_claim_meets_a_partition_joins_the_queue_afterwards` failed once under ThreadSanitizer, with "every other member has ended". The test was wrong. Its partition lasts 5 s plus two
+commands, and it then needed messages of the parent, which end after 8 s without a lease, as documented. With a delay before the healing, partitions of 5.5 and 6.7 s passed, and all four of 8.4 to 10.1 s failed, three with that message.
+The clone now claims and completes its task without a message, and a second case heals only after the parent's member has failed. Both require the output.

@@ -79,6 +79,13 @@ static long describe_task(int (*call)(ff_cluster*, ff_task*, int), int timeout_m
   return result;
 }
 
+/* Claims a task and completes it with the output "ID BYTES", without a message in between. */
+static long echo_task(int timeout_ms, char* text) {
+  const long result = describe_task(ff_claim_task, timeout_ms, text);
+  if (result != 1) return result;
+  return ff_complete_task(cluster, strtoull(text, NULL, 10), text, strlen(text));
+}
+
 /* `line` is "VERB NUMBER [ARGUMENT]". `text` is zeroed. */
 static long run_command(const char* line, char* text) {
   char* argument = NULL;
@@ -102,6 +109,7 @@ static long run_command(const char* line, char* text) {
   if (IS_VERB("submit")) return ff_submit_task(cluster, argument, strlen(argument), number);
   if (IS_VERB("close_tasks")) return ff_close_tasks(cluster);
   if (IS_VERB("claim")) return describe_task(ff_claim_task, number, text);
+  if (IS_VERB("echo_task")) return echo_task(number, text);
   if (IS_VERB("exit_after_claim")) _exit(describe_task(ff_claim_task, -1, text) != 0);
   if (IS_VERB("complete")) return ff_complete_task(cluster, number, argument, strlen(argument));
   if (IS_VERB("fail")) return ff_fail_task(cluster, number, argument[0] - '0', argument + 1);

@@ -252,7 +252,10 @@ def test_job_survives_a_partition_of_the_submitting_host(create_pool):
     finish_job(job)
 
 
-def test_clone_whose_first_claim_meets_a_partition_joins_the_queue_afterwards(create_pool):
+@pytest.mark.parametrize("is_parent_lost", [False, True])
+def test_clone_whose_first_claim_meets_a_partition_joins_the_queue_afterwards(
+    create_pool, is_parent_lost
+):
     pool = create_pool(3, settings={"log_level": "debug"})
     fork = ScriptedFork(pool, 2)
     submit_tasks(fork, "first", "second")
@@ -262,16 +265,16 @@ def test_clone_whose_first_claim_meets_a_partition_joins_the_queue_afterwards(cr
     init_pids = list_children(pool.get_daemon_pid(late_host))
     (late_pid,) = (pid for init_pid in init_pids for pid in list_children(init_pid))
     kill(late_pid, signal.SIGSTOP)
-    fork.post_command(2, CLAIM)
+    fork.post_command(2, f"echo_task {LONG_TIMEOUT_MS}")
     pool.inject_fault("host0", "isolate")
     kill(late_pid, signal.SIGCONT)
     wait_until(lambda: "clone_id=1 left its task queue" in pool.read_daemon_log("host0"))
+    if is_parent_lost:  # That ends the parent's messages, but not its queue.
+        message = "member_id=0 attempt=1 is fenced"
+        wait_until(lambda: any(message in pool.read_daemon_log(f"host{index}") for index in (1, 2)))
     pool.inject_fault("host0", "heal")
     # Either task can be the next, since the first has lost its clone.
-    result, text = fork.receive_answer()
-    assert result == 1 and text in ("0 first", "1 second")
-    assert fork.call_clone(2, f"complete {text[0]} late") == (0, "")
-    assert fork.call_parent(OUTPUT) == (1, f"{text[0]} late")
+    assert fork.call_parent(OUTPUT) in ((1, "0 0 first"), (1, "1 1 second"))
 
 
 @pytest.mark.parametrize("window_bytes", [0, 1])
