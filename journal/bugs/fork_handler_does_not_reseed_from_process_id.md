@@ -27,4 +27,20 @@ clears a variable and unlocks a mutex. It works today. One build refused every s
 so refused that program. Another ran every handler, and the clone then started a second worker beside the first.
 
 The two programs have identical handlers and need opposite treatment, so no rule on handlers is right for both. A library
-that reads only the process ID or only a clock is as ambiguous. No fix is left to try.
+that reads only the process ID or only a clock is as ambiguous.
+
+## Handlers that only set a flag
+
+The code that *reads* the flag does distinguish some generators from pools.
+
+**Fix.** A clone that keeps its ID now runs a child handler that is a single store or increment, and has no separate prepare handler, in two cases:
+
+- It is the parent handler too, so `fork(2)` runs it beside live threads as well.
+- A function that refers to the variable calls `getrandom`, `getentropy` or the like, and none starts a thread.
+
+**Cost.** For a handler of the second kind, each fork of a threaded parent searches the code of its module, if that imports such a function.
+
+**Test.** `tests/state/threads/flag_handlers.c`, which failed on the old code. Its pool also draws random bytes, and must not start again.
+
+**Open.** The script's generator seeds itself from the process ID. Running its handler would give the same seed again, so only a refusal or another ID could help. libsystemd caches the ID with the same code:
+its child handler in Debian 12 is one store of 0. It needs the real ID, and a refusal would hit every threaded program that loads it. A handler that also releases a lock stays skipped too, because it may reinitialize that lock.

@@ -16,3 +16,5 @@ target_compile_definitions(owned_locks_state PRIVATE
   FORKING_CONSTRUCTOR_PATH="$<TARGET_FILE:forking_constructor>")
 target_compile_definitions(fork_beside_constructor_state PRIVATE
   SLOW_CONSTRUCTOR_PATH="$<TARGET_FILE:slow_constructor>")
+# A sanitizer would add calls to its handlers, whose machine code the library examines.
+target_compile_options(flag_handlers_state PRIVATE -O2 -fno-sanitize=all)

@@ -44,6 +44,7 @@ int CloneModel::ChooseModel(uint32_t flags, bool has_clone_hook) {
   has_new_process_id_ = has_handler_list && !keeps_process_id && PrepareNewProcessId(flags);
   if (has_new_process_id_) return 0;
   reports_skipped_handlers_ = !keeps_process_id && !has_clone_hook;
+  fork_handlers_.SelectFlagHandlers();
   int error = random_generators_.CollectGenerators(has_clone_hook);
   const bool is_unmodified = (flags & kMayReplaceProcessId) != 0;
   if (error == 0 && !has_clone_hook) error = fork_handlers_.RefuseSeedingHandlers(is_unmodified);
@@ -67,6 +68,7 @@ void CloneModel::NotifyLibraries() const {
     fork_handlers_.RunHandlers();
     if (restarts_blas_workers_) blas_pools_.RestartWorkers();
   } else {
+    fork_handlers_.RunFlagHandlers();
     random_generators_.ReseedGenerators();
     if (reports_skipped_handlers_) fork_handlers_.ReportSkippedHandlers();
   }

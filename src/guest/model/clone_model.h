@@ -12,8 +12,8 @@ namespace flockfork::guest {
 // Libraries support two kinds of process copy, and each clone is one of them:
 //
 //   - A fork(2) child has a new process ID, and runs all fork handlers while it has one thread.
-//   - A resumed process has all threads and the same ID, runs no fork handler, and has its random
-//     generators reseeded.
+//   - A resumed process has all threads and the same ID, and has its random generators reseeded. It
+//     runs no fork handler but those that set a generator's flag.
 //
 // See journal/fork-detection.md.
 class CloneModel {

@@ -98,13 +98,26 @@ int SearchModule(dl_phdr_info* module, size_t /*size*/, void* result) {
   return 0;
 }
 
+constexpr std::string_view kRandomNames[] = {
+    "getrandom",      "getentropy", "arc4random",
+    "arc4random_buf", "RAND_bytes", "srand",
+    "srandom",        "srand48",    "_ZNSt13random_device9_M_getvalEv"};
+
 // Most modules import these functions, so only the code of the handler counts.
 bool CallsRandomFunction(const LoadedModule& module, void (*handler)()) {
-  constexpr std::string_view kRandomNames[] = {
-      "getrandom",      "getentropy", "arc4random",
-      "arc4random_buf", "RAND_bytes", "srand",
-      "srandom",        "srand48",    "_ZNSt13random_device9_M_getvalEv"};
   return CallsImportedFunction(module, handler, kRandomNames);
+}
+
+// Whether the child handler `handler` only sets a flag that does no harm beside other threads.
+// fork(2) runs a parent handler beside them too. Any other flag must be that of a generator, and
+// not that of a thread pool, which would start again.
+bool SetsHarmlessFlag(const LoadedModule& module, void (*handler)(), bool is_parent_handler) {
+  constexpr std::string_view kThreadNames[] = {
+      "pthread_create", "thrd_create",
+      "_ZNSt6thread15_M_start_threadESt10unique_ptrINS_6_StateESt14default_deleteIS1_EEPFvvE"};
+  const char* const flag = FindUpdatedFlag(module, handler);
+  return flag != nullptr && (is_parent_handler || (IsUsedByCaller(module, flag, kRandomNames) &&
+                                                   !IsUsedByCaller(module, flag, kThreadNames)));
 }
 
 // `has_prepare` is true if the child handler `handler` has a separate prepare handler.
@@ -167,7 +180,8 @@ void ForkHandlers::RemoveHandlersWithoutSeed(const BlasPools& pools) {
     }
   });
   for (Handler& handler : GetHandlers()) {
-    if (!handler.is_seeding && !pools.ContainsAddress(reinterpret_cast<void*>(handler.prepare))) {
+    if (!handler.is_seeding && !handler.only_sets_flag &&
+        !pools.ContainsAddress(reinterpret_cast<void*>(handler.prepare))) {
       handler = {};
     }
   }
@@ -234,9 +248,31 @@ int ForkHandlers::RefuseSeedingHandlers(bool needs_random_call) const {
   return error;
 }
 
+void ForkHandlers::SelectFlagHandlers() {
+  if (handler_count_ == 0) return;
+  VisitModules([&](const LoadedModule& module) {
+    for (Handler& handler : GetHandlers()) {
+      handler.only_sets_flag |=
+          (handler.prepare == nullptr || handler.prepare == handler.child) &&
+          module.ContainsAddress(reinterpret_cast<void*>(handler.child)) &&
+          SetsHarmlessFlag(module, handler.child, handler.child == handler.parent);
+    }
+  });
+}
+
+void ForkHandlers::RunFlagHandlers() const {
+  for (const Handler& handler : GetHandlers()) {
+    // Another thread can have unloaded its module.
+    if (handler.only_sets_flag && FindModule(reinterpret_cast<void*>(handler.child)) != nullptr) {
+      handler.child();
+    }
+  }
+}
+
 void ForkHandlers::ReportSkippedHandlers() const {
   const link_map* previous_module = nullptr;
   for (const Handler& handler : GetHandlers()) {
+    if (handler.only_sets_flag) continue;
     const link_map* const module = FindModule(reinterpret_cast<void*>(handler.child));
     if (module == nullptr || std::exchange(previous_module, module) == module) continue;
     dprintf(

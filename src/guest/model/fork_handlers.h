@@ -19,7 +19,8 @@ class ForkHandlers {
   void RemoveHandlersWithoutChild();
 
   // For a program that expects no fork, and can hold the lock that a prepare handler takes. Keeps
-  // the registrations of `pools`, and those whose child handler calls a random function.
+  // the registrations of `pools`, the selected ones, and those whose child handler calls a random
+  // function.
   void RemoveHandlersWithoutSeed(const BlasPools& pools);
 
   // In a fork(2) child, after RemoveHandlersWithoutChild. If a child handler has started threads,
@@ -37,7 +38,11 @@ class ForkHandlers {
   // For clones that run no handler. Returns -ENOTSUP if the code of one obtains a seed. With
   // `needs_random_call`, a read of the process ID or of a clock does not count.
   int RefuseSeedingHandlers(bool needs_random_call) const;
-  // In such a clone. Names the modules of the child handlers on standard error.
+  // For such clones too. Selects the handlers that only mark a generator for a later seed.
+  void SelectFlagHandlers();
+  // In such a clone. Runs the selected handlers.
+  void RunFlagHandlers() const;
+  // In such a clone. Names the modules of the other child handlers on standard error.
   void ReportSkippedHandlers() const;
 
  private:
@@ -48,6 +53,7 @@ class ForkHandlers {
     void* module_handle;
     bool runs_parent_in_clone;
     bool is_seeding;
+    bool only_sets_flag;
   };
 
   std::span<Handler> GetHandlers() const { return {handlers_.get(), handler_count_}; }
