@@ -13,6 +13,7 @@
 #include "base/socket_io.h"
 #include "guest/last_error.h"
 #include "guest/module_paths.h"
+#include "guest/sqlite_exclusion.h"
 
 namespace flockfork::guest {
 namespace {
@@ -49,6 +50,7 @@ bool HasDaemonReplied(int connection_fd) {
 pid_t StartCaptureChild(pid_t (*fork_function)(), int connection_fd) {
   StopOpenMpWorkers();
   const pid_t parent_pid = getpid();
+  const ScopedSqliteExclusion sqlite_exclusion;
   errno = 0;
   const pid_t child_pid = fork_function != nullptr ? fork_function() : fork();
   if (getpid() == parent_pid) {

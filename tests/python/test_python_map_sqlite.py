@@ -1,5 +1,6 @@
 """Items of flockfork.map cannot use the parent's connection to an SQLite file, only their own."""
 
+import subprocess
 import sys
 import textwrap
 
@@ -288,4 +289,37 @@ def test_item_connects_although_another_thread_held_a_global_mutex(run_script, m
             return connection.execute("select ?, random()", [value]).fetchone()[0]
         assert map_items(select_value, [7]) == [7]
         os._exit(0)
+    """)
+
+
+def test_item_opens_a_file_although_another_thread_was_opening_one(run_script, tmp_path):
+    source = """
+        #include <stdatomic.h>
+        #include <unistd.h>
+        void *sqlite3_mutex_alloc(int), sqlite3_mutex_enter(void*), sqlite3_mutex_leave(void*);
+        atomic_int is_held;
+        void hold_vfs_mutex(void) {  // As an open does for an instant, without the GIL.
+          sqlite3_mutex_enter(sqlite3_mutex_alloc(11));
+          is_held = 1;
+          usleep(100000);
+          sqlite3_mutex_leave(sqlite3_mutex_alloc(11));
+        }
+    """
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-l:libsqlite3.so.0", "-o", "holder.so"]
+    subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
+    run_script("""
+        import ctypes
+        create_database().close()
+        holder, is_forking = ctypes.CDLL("./holder.so"), threading.Event()
+        def hold_mutex():
+            is_forking.wait()
+            holder.hold_vfs_mutex()
+        def wait_for_holder():
+            is_forking.set()
+            while not ctypes.c_int.in_dll(holder, "is_held"):
+                time.sleep(0.001)
+        threading.Thread(target=hold_mutex).start()
+        os.register_at_fork(before=wait_for_holder)
+        assert map_items(lambda path: read_setting(sqlite3.connect(path)), ["database"]) == ["old"]
+        assert read_setting(sqlite3.connect("database")) == "old"
     """)
