@@ -1,11 +1,14 @@
-# A submission without a wait times out beside another submitter (open)
+# A submission without a wait timed out beside another submitter
 
 Found by a tester (a model), area `clients`.
 
 **Symptom.** With two threads and `timeout_ms` 0, over half of 4,000 submissions gave `-ETIMEDOUT`, far below the queue's limits. No task is lost or duplicated.
 
-**Cause**, by reading. One connection at a time submits, and the caller's timeout covers the wait for that role.
+**Cause.** The threads of a process share one connection, and the caller's timeout covered the wait for its mutex.
 
-**Fix.** None was built. An unlimited wait for the role would break the timeout while the other submitter is stopped or waits for room.
+**Fix.** A submission waits up to 2 s longer for that mutex, as for a slow daemon, unless its owner waits for room. To tell the two apart, the owner first asks for credit without blocking.
+An unlimited wait would break the timeout beside a stopped daemon.
 
-**Test.** `tests/known_bugs/scripts/concurrent_submit_times_out_below_limit.sh` exits 1, and its control 0.
+**Cost.** One more round trip to the daemon for each wait at a full queue.
+
+**Test.** `tests/state/threads/concurrent_submitters.c`, which failed on the old code.

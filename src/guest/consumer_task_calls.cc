@@ -1,6 +1,7 @@
 // The task calls of a parent, and of the owner of a standalone queue.
 #include <sys/socket.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cinttypes>
 #include <span>
@@ -16,6 +17,7 @@ using task_protocol::Operation;
 
 // Bounds how late a submitter learns that the disk is full.
 constexpr int kCreditLifetimeMs = 10;
+constexpr int kLockIntervalMs = 2;
 
 // One call's exclusive use of a ConsumerSession. Methods return 0 or a negative errno value.
 class SessionUse {
@@ -35,10 +37,15 @@ class SessionUse {
     }
   }
 
-  int Acquire(Deadline deadline) {
-    const timespec expiry = deadline.ToTimespec();
-    if (pthread_mutex_clocklock(&session_.mutex, CLOCK_MONOTONIC, &expiry) != 0) {
-      return SetLastError(-ETIMEDOUT, "the timeout expired behind another thread's task call");
+  // Waits `grace_ms` beyond `deadline` for another thread's call, unless that waits for credit.
+  int Acquire(Deadline deadline, int grace_ms = 0) {
+    timespec expiry = deadline.ToTimespec();
+    while (pthread_mutex_clocklock(&session_.mutex, CLOCK_MONOTONIC, &expiry) != 0) {
+      if (std::atomic_ref(session_.is_waiting_for_credit) ||
+          deadline.Extend(grace_ms).HasExpired()) {
+        return SetLastError(-ETIMEDOUT, "the timeout expired behind another thread's task call");
+      }
+      expiry = Deadline(kLockIntervalMs).ToTimespec();
     }
     is_locked_ = true;
     connection_.Adopt(session_.fd);
@@ -48,11 +55,13 @@ class SessionUse {
     return OpenTaskSession(cluster_, connection_, deadline.Extend(kReplyGraceMs));
   }
 
-  // Sends `call`, unless an earlier call's reply is pending, and reads one reply.
-  int Exchange(Call call, Deadline deadline, void* buffer = nullptr, size_t capacity = 0) {
+  // Sends `call`, unless an earlier call's reply is pending, and reads one reply. With
+  // `is_nonblocking`, the daemon answers at once.
+  int Exchange(Call call, Deadline deadline, void* buffer = nullptr, size_t capacity = 0,
+               bool is_nonblocking = false) {
     while (true) {
       const bool is_earlier_call = session_.is_reply_pending;
-      call.timeout_ms = deadline.GetRemainingMilliseconds();
+      call.timeout_ms = is_nonblocking ? 0 : deadline.GetRemainingMilliseconds();
       int error = is_earlier_call ? 0 : connection_.Send(&call, sizeof call, deadline);
       if (error != 0) return error;
       session_.is_reply_pending = !connection_.WaitUntilReadable(deadline.Extend(kReplyGraceMs));
@@ -60,6 +69,19 @@ class SessionUse {
       error = connection_.ReceiveReply(Deadline(), buffer, capacity);
       if (error == 0 || !is_earlier_call || connection_.IsBroken()) return error;
     }
+  }
+
+  // The first request does not block, so that other threads learn whether the queue is full.
+  int RequestCredit(uint64_t size_bytes, Deadline deadline) {
+    const Call call{.operation = Operation::kRequestCredit, .size_bytes = size_bytes};
+    task_protocol::Credit& credit = session_.credit;
+    int error = Exchange(call, deadline, &credit, sizeof credit, /*is_nonblocking=*/true);
+    if (error != -ETIMEDOUT || deadline.HasExpired()) return error;
+    const std::atomic_ref is_waiting(session_.is_waiting_for_credit);
+    is_waiting = true;
+    error = Exchange(call, deadline, &credit, sizeof credit);
+    is_waiting = false;
+    return error;
   }
 
   DaemonConnection& GetConnection() { return connection_; }
@@ -92,12 +114,11 @@ int64_t SubmitTask(const char* function_name, ff_cluster* cluster, std::span<con
   const Deadline deadline(timeout_ms);
   ConsumerSession& session = cluster->tasks.submission;
   SessionUse use(*cluster, session);
-  int error = use.Acquire(deadline);
+  int error = use.Acquire(deadline, kReplyGraceMs);
   if (error == 0 && session.credit_expiry.HasExpired()) session.credit = {};
   while (error == 0 && !session.credit.ChargeTask(size_bytes)) {
     session.credit = {};
-    error = use.Exchange({.operation = Operation::kRequestCredit, .size_bytes = size_bytes},
-                         deadline, &session.credit, sizeof session.credit);
+    error = use.RequestCredit(size_bytes, deadline);
     session.credit_expiry = Deadline(kCreditLifetimeMs);
   }
   const Call call{

@@ -17,6 +17,7 @@ struct ConsumerSession {
   // A call has timed out before the daemon's reply, which the next call reads.
   bool is_reply_pending = false;
 
+  bool is_waiting_for_credit = false;  // Accessed atomically, also without the mutex.
   task_protocol::Credit credit;
   Deadline credit_expiry;
   uint64_t unread_output_count = 0;
