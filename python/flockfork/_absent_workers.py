@@ -121,11 +121,14 @@ def _detach_lock(lock: Any) -> None:
     if isinstance(semaphore, _DetachedSemaphore):  # An item has called map().
         return
     semaphore._after_fork()
-    if semaphore.maxvalue == 1 and semaphore._is_zero():
-        _post_semaphore(semaphore.handle)  # The owner releases only the parent's copy.
     if lock is not _get_tqdm_lock():
         lock._semlock = _DetachedSemaphore()
         lock._make_methods()
+        return
+    # If the parent is a clone, the mapping has no name, and is read-only like other shared memory.
+    _protect_memory(semaphore.handle, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE)
+    if semaphore._is_zero():
+        _post_semaphore(semaphore.handle)  # The owner releases only the parent's copy.
 
 
 def _get_tqdm_lock() -> Any:

@@ -409,6 +409,25 @@ def test_stored_acquire_of_a_multiprocessing_lock_fails(run_script, lock):
     """)
 
 
+def test_map_in_a_clone_with_acquired_multiprocessing_locks(run_script):
+    run_script("""
+        import types
+        lock, progress_lock = multiprocessing.Lock(), multiprocessing.RLock()
+        locks = types.SimpleNamespace(mp_lock=progress_lock)
+        sys.modules["tqdm.std"] = types.SimpleNamespace(TqdmDefaultWriteLock=locks)
+        lock.acquire(), progress_lock.acquire()
+        def use_locks(value):
+            with raises(OSError, match="a clone cannot use a multiprocessing"):
+                lock.release()
+            with progress_lock:
+                return value
+        assert map_items(use_locks, [7], max_attempts=1) == [7]
+        with flockfork.fork(1, timeout=60, max_attempts=1) as cluster:
+            if cluster.is_clone:
+                assert map_items(use_locks, [7], clone_count=1, max_attempts=1) == [7]
+    """)
+
+
 def test_wait_for_an_absent_thread_fails(run_script):
     run_script("""
         import ctypes, queue, signal
