@@ -263,4 +263,9 @@ def _receive_output(queue: TaskQueue, tasks: list[range]) -> Any:
         message = f"{name} failed: {error.strerror}"
         if "SIGSEGV" in message or "Segmentation" in message:
             message += "; one cause is a write to shared memory, which is read-only in a clone"
+        if "signal 6" in message and "polars" in sys.modules:
+            message += (
+                "; one cause is a wait for the threads that Polars has started in the parent, which"
+                " a clone lacks; use flockfork.fork, or use Polars only in the items"
+            )
         return [], ItemFailure(message), []
