@@ -27,5 +27,6 @@ Pipes are now only flushed, only at the exit, and not behind another thread's lo
 
 The next tester showed that this had lost a gzip file's and a C stream's data on a pipe again. Both are now completed in the same way (`test_compressor_and_c_stream_on_pipes`).
 
-**Open.** That tester also noted that a clone fails if it opens a shelf with `"r"` and `writeback=True`, reads an entry and leaves it open. An explicit `close` raises too, but a plain run's exit ignores that.
-`dbm.ndbm` does not tell whether it is read-only.
+That tester also noted that a clone failed if it opened a shelf with `"r"` and `writeback=True`, read an entry and left it open. An explicit `close` raises too, but a plain run's exit ignores that.
+Such a shelf is now left alone. A `dbm` object shows its mode only by its error for the deletion of an absent key, so the clone tries one. Ignoring every error of a shelf would hide a full disk.
+`test_own_read_only_shelf_fails_no_commit_or_exit` failed on the old code. It has `dbm.ndbm` and `dbm.dumb`; the error texts of `dbm.gnu` and `dbm.sqlite3` were not run.

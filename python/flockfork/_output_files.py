@@ -23,6 +23,8 @@ from ._shared_state import is_standard_output, list_descriptors
 _CONTAINER_TYPE_NAMES = {"zipfile": "ZipFile", "h5py": "File", "pysam": "BGZFile"}
 _DATABASE_TYPE_NAMES = {"shelve": "Shelf", "dbm.dumb": "_Database"}
 _BUFFER_TYPES = (io.BufferedWriter, io.BufferedRandom)
+# From the errors of dbm.ndbm, dbm.gnu, dbm.dumb and dbm.sqlite3 for a deletion.
+_READ_ONLY_TEXTS = ("cannot delete item", "Reader can't delete", "reading only", "readonly")
 _LOCK_TIMEOUT_SECONDS = 1.0
 _flush_c_streams = ctypes.CDLL(None, use_errno=True).fflush
 _inherited_databases: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
@@ -73,10 +75,27 @@ def record_parent_files() -> Callable[[], None]:
     return partial(_inherited_databases.update, databases)
 
 
+def _is_read_only_shelf(database: Any) -> bool:
+    """With `writeback`, it would write each entry that has been read. A dbm object shows its mode
+    only by an error, and the deletion of an absent key changes nothing."""
+    if not getattr(database, "writeback", False):
+        return False
+    try:
+        if type(database.dict).__module__.startswith(("dbm.", "_dbm", "_gdbm")):
+            del database.dict[os.urandom(16)]
+    except Exception as error:
+        return any(text in str(error) for text in _READ_ONLY_TEXTS)
+    return False
+
+
 def _list_output_files(fds: set[int]) -> list[Any]:
     """Returns each file before the files that it writes to. The search fetches every container
     that gc.freeze has not excluded, so it is made only if a file can be open for writing."""
-    databases = [entry for entry in _find_databases() if id(entry) not in _inherited_databases]
+    databases = [
+        entry
+        for entry in _find_databases()
+        if id(entry) not in _inherited_databases and not _is_read_only_shelf(entry)
+    ]
     if not fds:
         return databases
     container_types = get_loaded_types(_CONTAINER_TYPE_NAMES)
