@@ -14,10 +14,24 @@ and 175, 143 and 149 ms after it, on a loaded machine. Daemons of earlier releas
 
 **Test.** `tests/python/test_clone_model.py`, which failed on the old code.
 
-**Open: other threads** (`threaded_clones_mix_scratch_files.sh`, an expected failure). No option was right for all programs:
+## Other threads
+
+A program can both compare the ID with a stored one, as a thread pool does, and name a file after it. No value of `getpid` is right for both uses, so only the collision itself can be refused.
+
+**Fix for Python's `open`.** In a clone that keeps the ID, a truncating `open` of a path that contains the ID first sets an extended attribute with the IDs of the fork and the clone. Another clone of that fork gets
+`FileExistsError` before it has truncated the file. Files of one clone, of a restarted attempt or of an earlier fork, and appends, are unaffected. A lock instead of the attribute would need an open descriptor,
+which keeps a deleted file's space, and on NFS its directory.
+
+**Cost.** Such a file keeps the attribute, and `open` is a wrapper in those clones. A job whose clones all truncate one log that is named after the ID now fails.
+
+**Test.** `test_clones_with_one_process_id_do_not_share_a_file_named_after_it`, which failed on the old code.
+
+**Open** (`threaded_clones_mix_scratch_files.sh`, an expected failure): files that native code or a child process writes, a collision with the parent, an ID below 300, and file systems without user attributes.
+
 
 | Option | Verdict |
 |---|---|
 | A new ID beside any thread | Release 0.5.0 did that, and numexpr [computed wrong values](thread_pool_computes_wrong_values_in_clones.md). Any pool can test the ID |
 | Give `os.getpid` an alias | Not built. `os.kill(os.getpid())`, `/proc/PID` and the assertions of `multiprocessing` would fail |
 | Fail the creation of a file whose name contains the ID | Not built. It fails `part7` in a container whose process is 7, and shared logs that are appended to |
+| Set the attribute for every program, from the seccomp listener of `map`'s tasks | Not built. A process can have only one listener, so such a clone could not use its own, and each `open` would wait for the daemon |

@@ -26,6 +26,7 @@ from ._library import FF_FORK_CANCELLABLE, FF_FORK_ELASTIC, FF_FORK_KEEP_PROCESS
 from ._library import CancellationCheck, ForkAttributes, ForkOptions, MemberRecord
 from ._library import check_range, check_result, convert_to_uint32, library, wait_interruptibly
 from ._output_files import close_output_files, flush_output_files, record_parent_files
+from ._process_id_files import guard_process_id_files
 from .errors import CloneFailedError, FlockforkError
 from .hints import apply_scratch_marks, take_scratch_views
 
@@ -320,7 +321,7 @@ def fork_with_attributes(
         cluster = Cluster(handle, member_id, clone_count)
         if cluster.is_clone:
             exclude_parent_files()
-            _run_clone_hooks(cluster.member_id, prepare_clone, parent_pid)
+            _run_clone_hooks(cluster, prepare_clone, parent_pid)
         return cluster
     except BaseException:
         # A signal that arrives before the capture raises in the parent and in every clone.
@@ -357,15 +358,16 @@ def register_clone_hook(hook: Callable[[int], object]) -> None:
     _clone_hooks.append(hook)
 
 
-def _run_clone_hooks(clone_id: int, prepare_clone: Hook, parent_pid: int) -> None:
+def _run_clone_hooks(cluster: Cluster, prepare_clone: Hook, parent_pid: int) -> None:
     try:
         prepare_clone()
         if os.getpid() == parent_pid:
             reseed_generators()
+            guard_process_id_files(cluster.fork_id, cluster.member_id)
         else:
             run_fork_hooks()
         for hook in _clone_hooks:
-            hook(clone_id)
+            hook(cluster.member_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.
         exit_clone(error, completes_files=False)
 

@@ -165,6 +165,23 @@ def test_inherited_shelf_is_not_written(run_script):
     """)
 
 
+@pytest.mark.parametrize("module", ["dbm.ndbm", "dbm.dumb"])
+def test_own_read_only_shelf_fails_no_commit_or_exit(run_script, module):
+    run_script(f"""
+        import shelve, {module}
+        with shelve.Shelf({module}.open("counts", "c")) as shelf:
+            shelf["count"] = 1
+        for commits in (False, True):
+            with fork() as cluster:
+                if cluster.is_clone:
+                    shelf = shelve.Shelf({module}.open("counts", "r"), writeback=True)
+                    print(shelf["count"], commits, file=(output := open("output", "w")))
+                    if commits:
+                        cluster.commit_result(b"")
+            assert pathlib.Path("output").read_text() == f"1 {{commits}}\\n"
+    """)
+
+
 def test_compressor_and_c_stream_on_pipes(run_script):
     run_script("""
         import ctypes, gzip
@@ -178,4 +195,32 @@ def test_compressor_and_c_stream_on_pipes(run_script):
             else:
                 files = [gzip.open("gzip", "rt"), open("stdio")]
                 assert [file.read() for file in files] == ["rows", "rows"]
+    """)
+
+
+def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_script):
+    run_script("""
+        import pickle, threading
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        path = pathlib.Path(f"scratch.{os.getpid()}")
+        def write_files(clone_id):
+            for _ in range(2):
+                pathlib.Path(f"{path}.{clone_id}").write_text("own")
+            with open(f"{path}.log", "a") as log:
+                log.write("x")
+            assert pickle.loads(pickle.dumps(open)) is open
+            try:
+                for _ in range(2):
+                    path.write_text(str(clone_id))
+                return True
+            except FileExistsError as error:
+                assert "named after the process ID" in str(error)
+                return False
+        for _ in range(2):  # The file of an earlier fork is no collision.
+            with flockfork.fork(2, timeout=60, max_attempts=1) as cluster:
+                if cluster.is_clone:
+                    cluster.commit_result(bytes([write_files(cluster.member_id)]))
+            writer_ids = [index for index in (1, 2) if cluster.read_result(index)[0]]
+            assert writer_ids == [int(path.read_text())]
+        assert pathlib.Path(f"{path}.log").read_text() == "xxxx"
     """)
