@@ -26,5 +26,15 @@ nothing reports when. With a loop of collapses beside a loop of discards, the cl
 An incomplete block cannot be protected in that way at all, since only the process could remove the page again. The
 change was dropped.
 
+**Attempt with `MADV_NOHUGEPAGE`**, which the `madvise` of `libflockfork` could give before each discard. The script's guest made those calls itself, three times for each row.
+
+| Range of the advice | Outcome |
+|---|---|
+| The discarded block | The right byte. But the mapping is split, and a later `mremap` of it failed with `EFAULT` |
+| The whole mapping | The right byte, and `mremap` works. The mapping then gets no further huge page, and each discard of an allocator must look up its mapping |
+
+Neither covers a discard that bypasses the library, as in every Python program, nor an incomplete block. Both were dropped.
+
 The kernel sends no event for the collapse, leaves no trace after a write, and refuses it only where it also refuses the
-pager's own. So no fix is left to try while clones map their host's image with huge pages.
+pager's own. So the one remaining fix is that advice for every mapping of the image, which ends [huge pages](../huge-pages.md) in all clones. It was not built: random reads took
+174 to 226 ns on small pages against 141 to 151 ns, in every job, and the trigger needs a privileged process that advises the memory of another.

@@ -22,4 +22,8 @@ changed. The script still got a torn copy within its 15 s, so the change was dro
 No number of reads suffices, because a writer that sets each flag just before it is read gives the same reads as
 constant memory. Stopping the writers with ptrace would cut their blocked writes short, since only a program with
 `libflockfork` can continue them (`fork_shortens_blocked_receive.md`). Refusing every parent whose shared memory a running
-process can write would refuse any with a busy `multiprocessing` worker. No fix is left to try.
+process can write would refuse any with a busy `multiprocessing` worker.
+
+**Attempt to stop only running writers.** A sleeping thread writes nothing, and its context switches would show a wakeup. So a prototype outside the daemon stopped a writer with ptrace only if
+its state was `R`. The memory was then constant in 1,000 of 1,000 stops. But a thread in a system call has that state too: 974 of those stops cut a `write` to a pipe short, on one core. That loses the output of
+a process that has no part in the fork, so it was dropped. No fix is left to try.
