@@ -24,6 +24,4 @@ A reviewer (a model) found that the first fix failed `find` and `os.walk` in a d
 staging file, and the test for a lock file that the parent had reopened. A removed name now keeps its type, so a walk needs no lookup, and
 locks and staging files are exempt (`test_removed_logs_and_reopened_locks_fail_no_directory_walk`).
 
-Another reviewer (a model) found that a deleted log still failed a Python import: once `__pycache__` has copied the directory up, overlayfs looks up each name that it lists. It stays **open**
-(`deleted_log_fails_python_import.sh`). An attempt let the lookup of a removed name succeed, with attributes that expire at once, and failed the request for them. It was undone: overlayfs keeps
-its own copy of the mode and type, so a clone got `EACCES`, or `ENOTDIR` below a deleted link, and committed. fanotify does not say whether a deleted name was a link.
+Another reviewer (a model) found that [a deleted log still failed a Python import](deleted_log_fails_python_import.md).

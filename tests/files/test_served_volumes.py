@@ -199,3 +199,28 @@ def test_removed_logs_and_reopened_locks_fail_no_directory_walk(view):
         assert fork.evaluate("list(Path('job').rglob('label'))") == ["job/label"]
         assert fork.evaluate("subprocess.getoutput('find job -name label')") == "job/label"
         assert fork.evaluate("os.path.exists('job/index.lock')") is True
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.path.getsize('job/old.log')",
+        "open('job/old.log').read()",
+        "os.access('job/old.log', os.X_OK)",
+        "os.path.exists('job/link/label')",
+        "os.path.exists('job/old/label')",
+        "os.path.getsize('job/emptied')",
+    ],
+)
+def test_listing_of_a_written_directory_needs_none_of_its_removed_files(view, expression):
+    view.run_script(
+        "mkdir -m 777 job job/old; cd job; ln -s . link;"
+        "echo text | tee old.log emptied old/label >label"
+    )
+    names = ["__pycache__", "emptied", "label", "link", "old", "old.log"]
+    with view.start_fork(prefix=AS_USER) as fork:
+        view.run_script("cd job; rm -r old.log link old; : >emptied")
+        fork.evaluate("os.mkdir('job/__pycache__')")
+        assert [fork.evaluate("sorted(os.listdir('job'))") for _ in range(2)] == [names] * 2
+        assert fork.evaluate("Path('job/label').read_text()") == "text\n"
+        assert CHANGE_MESSAGE in fork.evaluate(expression)["failure"]

@@ -200,11 +200,29 @@ fuse_entry_param ViewFileSystem::RegisterNode(FileNode node) {
   return entry;
 }
 
+// overlayfs looks up each name that it lists in a directory with an upper layer, only for its inode
+// number. This entry expires at once, so any other use of the name repeats the lookup, and fails.
+void ViewFileSystem::SendPlaceholderEntry(fuse_req_t request) {
+  if (!placeholder_attributes_.has_changed()) {
+    placeholder_attributes_.set_mode(S_IFREG);
+    placeholder_attributes_.set_link_count(1);
+    placeholder_attributes_.set_view_inode(UINT32_MAX);
+    placeholder_attributes_.set_has_changed(true);
+  }
+  fuse_entry_param entry = RegisterNode({"a listed file", &placeholder_attributes_});
+  entry.entry_timeout = 0;
+  fuse_reply_entry(request, &entry);
+}
+
 void ViewFileSystem::HandleLookup(fuse_req_t request, const FileNode& directory, const char* name) {
   RunOperation(request,
-               [=, this, &directory,
+               [=, this, &directory, tid = fuse_req_ctx(request)->pid,
                 name = std::string(name)](const Fetcher& fetcher) -> absl::StatusOr<Reply> {
-                 FF_ASSIGN_OR_RETURN(const FileNode node, LookUpName(fetcher, directory, name));
+                 absl::StatusOr<FileNode> result = LookUpName(fetcher, directory, name);
+                 if (absl::IsDataLoss(result.status()) && IsThreadListingDirectory(tid)) {
+                   return [=, this] { SendPlaceholderEntry(request); };
+                 }
+                 FF_ASSIGN_OR_RETURN(const FileNode node, std::move(result));
                  if (node.error_number != 0 && node.error_number != ENOENT) {
                    return [=] { fuse_reply_err(request, node.error_number); };
                  }

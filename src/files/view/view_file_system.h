@@ -51,6 +51,7 @@ class ViewFileSystem {
   void StartPrefetch(std::vector<FilePrefetchPolicy::Batch> batches);
   void StartPrefetch(const std::vector<BlockName>& blocks);
   fuse_entry_param RegisterNode(FileNode node);
+  void SendPlaceholderEntry(fuse_req_t request);
   // Returns the indexes of the entries in the order in which the parent would list them.
   const std::vector<int>& GetListingOrder(const proto::FileAnswer& listing);
   void SendEntries(fuse_req_t request, const FileNode& directory, const proto::FileAnswer& listing,
@@ -58,10 +59,11 @@ class ViewFileSystem {
 
   FileClient& client_;
   ViewUsers& users_;
-  // These five are used only on the server's thread. A node's ID is its index plus 1.
+  // These six are used only on the server's thread. A node's ID is its index plus 1.
   std::deque<FileNode> nodes_;
   absl::flat_hash_map<const proto::FileAttributes*, fuse_ino_t> node_ids_;
   absl::flat_hash_map<const proto::FileAnswer*, std::vector<int>> listing_orders_;
+  proto::FileAttributes placeholder_attributes_;
   FilePrefetchPolicy prefetch_policy_{client_.GetAnswers()};
   ReadPredictor read_predictor_;
   FetchPool fetch_pool_{/*max_thread_count=*/64};

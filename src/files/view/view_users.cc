@@ -1,7 +1,11 @@
 #include "files/view/view_users.h"
 
-#include <csignal>
+#include <sys/syscall.h>
 
+#include <csignal>
+#include <thread>
+
+#include "base/time.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -12,6 +16,19 @@ bool IsThreadKilled(pid_t tid) {
   const uint64_t pending_signals = ParseNumber(FindField(*text, "SigPnd"), /*base=*/16) |
                                    ParseNumber(FindField(*text, "ShdPnd"), /*base=*/16);
   return (pending_signals >> (SIGKILL - 1) & 1) != 0;
+}
+
+// The kernel shows the call only once the thread sleeps.
+bool IsThreadListingDirectory(pid_t tid) {
+  constexpr Duration kSleepTimeout = 30s;
+  const TimePoint deadline = Clock::now() + kSleepTimeout;
+  std::string text;
+  while ((text = ReadProcFile(tid, "syscall").value_or("")).starts_with("running") &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  const uint64_t number = ParseNumber(text);
+  return number == SYS_getdents64 || number == SYS_getdents;
 }
 
 std::shared_ptr<void> ViewUsers::AddUser(ino_t pid_namespace, FailureHandler on_failure) {

@@ -12,6 +12,8 @@ namespace flockfork {
 
 // Whether the thread has ended, or will before it runs further instructions of its program.
 bool IsThreadKilled(pid_t tid);
+// Whether the thread, which waits for the reply to a FUSE request, has made it in getdents(2).
+bool IsThreadListingDirectory(pid_t tid);
 
 // The PID namespaces whose processes use one view. Thread-safe.
 class ViewUsers {
