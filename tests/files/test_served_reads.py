@@ -168,6 +168,36 @@ def test_nested_fork_has_the_served_and_the_private_files_of_its_parent(view):
         assert fork.evaluate(expression) == ["served\n", "private"]
 
 
+@pytest.mark.parametrize("directory", [".", "deep"])
+@pytest.mark.parametrize(
+    "script, is_replaced",
+    [
+        ("touch data/output output", False),
+        ("mv data old; mv next data; touch data/output", True),
+        ("mv data old; mkdir data; ln -s ../next/input data", True),
+    ],
+)
+def test_nested_fork_tells_a_first_write_from_a_new_directory(view, directory, script, is_replaced):
+    view.run_script(
+        f"mkdir -p {directory}/data {directory}/next; cd {directory};"
+        "echo first >data/input; echo other >next/input"
+    )
+    setup = f"""def read_in_nested_clone():
+    with flockfork.fork(1, timeout=60, max_attempts=1) as nested:
+        if not nested.is_clone:
+            subprocess.run({script!r}, shell=True, check=True, cwd={directory!r})
+        nested.wait_barrier()
+        if nested.is_clone:
+            nested.commit_result(Path("{directory}/data/input").read_bytes())
+        elif nested.join_clones():
+            return nested.read_result(1).decode()
+        else:
+            return nested.get_member(1).failure_reason"""
+    with view.start_fork(setup=setup) as fork:
+        result = fork.evaluate("read_in_nested_clone()")
+    assert result == "first\n" or (is_replaced and "has changed on the parent's host" in result)
+
+
 def test_host_keeps_its_identity_sockets_and_scratch_space(run_pool, tmp_path):
     scratch = tmp_path / "scratch"
     scratch.mkdir()

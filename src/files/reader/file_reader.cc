@@ -85,8 +85,10 @@ absl::StatusOr<UniqueFd> FileReader::OpenDirectory(const std::string& path, uint
   const proto::InodeVersion actual = GetInodeVersion(status);
   const proto::InodeVersion& expected = query.expected_version();
   // The open triggers autofs, which has no birth times, each boot creates /tmp in memory anew, and
-  // overlayfs can renumber a directory.
+  // overlayfs can renumber a directory. Its copy of a served one keeps only the inode number.
   const bool is_same =
+      (expected.birth_time_ns() == 0 && actual.inode() == expected.inode() &&
+       GetFileSystemType(directory.Get()) == OVERLAYFS_SUPER_MAGIC) ||
       ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 &&
        (expected.birth_time_ns() == 0 ||
         ((status.stx_mode & S_ISVTX) != 0 && GetFileSystemType(directory.Get()) == TMPFS_MAGIC))) ||

@@ -14,8 +14,8 @@
 #include "files/block_cache.h"
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
-#include "files/source/mapped_writes.h"
 #include "files/system_files.h"
+#include "files/view/private_layers.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
 
@@ -172,8 +172,26 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
   return absl::OkStatus();
 }
 
+// If the parent is a clone, its first write in a directory gives that a new birth time.
+bool ReaderPool::IsCopiedSinceFork(const std::string& path,
+                                   const proto::FileAttributes& attributes) const {
+  const proto::InodeVersion& version = attributes.version();
+  if (!S_ISDIR(attributes.mode()) || version.birth_time_ns() < roots_->fork_time_ns ||
+      roots_->mount_watch == nullptr) {
+    return false;
+  }
+  const MountEntry& mount = roots_->mount_watch->GetInitialMounts().FindMount(path);
+  return mount.file_system_type == "overlay" &&
+         PrivateLayers::IsCopiedDirectory(version.device(),
+                                          RebasePath(path, mount.mount_point, mount.root),
+                                          version.birth_time_ns());
+}
+
 void ReaderPool::ApplyRenameWatch(const std::string& path,
                                   proto::FileAttributes& attributes) const {
+  if (attributes.has_changed() && IsCopiedSinceFork(path, attributes)) {
+    attributes.set_has_changed(false);
+  }
   if (attributes.handle().empty()) return;
   std::optional<bool> was_renamed;
   if (roots_->mount_watch != nullptr) {

@@ -36,6 +36,7 @@ class ReaderPool final : public FileOrigin {
   absl::StatusOr<proto::FileResult> CallReader(const proto::FileQuery& query);
   void StartWatches();
   absl::Status CheckMount(const proto::FileQuery& query) const;
+  bool IsCopiedSinceFork(const std::string& path, const proto::FileAttributes& attributes) const;
   void ApplyRenameWatch(const std::string& path, proto::FileAttributes& attributes) const;
   absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   // A null `reader` has ended.
