@@ -14,8 +14,5 @@ The next write then sets the timestamps.
 
 **Cost.** The first clone with a served mount waits until those dirty pages have been submitted to the disk.
 
-This leaves the mappings of unrelated processes, files on tmpfs, and writes between the capture and that query. Failing every file that has
+[A later fix](unrelated_mapping_changes_served_file.md) covers other processes and tmpfs. Writes between the capture and that query stay unnoticed. Failing every file that has
 a writer would cover them, and also every idle database and log.
-
-`unrelated_mapping_changes_served_file.sh` shows the first of these, as an expected failure. Protecting the mappings of all processes would make each fork write back other users' dirty
-pages. For tmpfs no fix exists short of reading every file at the fork: the kernel keeps no trace of such a write.

@@ -1,5 +1,7 @@
 """The access to served volumes and their replacement, on hosts that share no root directory."""
 
+import mmap
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -170,6 +172,43 @@ def test_copied_timestamps_of_a_directory_are_no_rename(view):
     with view.start_fork(prefix=format_mount_namespace(f"{MIRROR} export server")) as fork:
         view.run_script("touch sample/reads; touch -d yesterday sample; cp -a sample/. export/data")
         assert fork.evaluate("Path('server/data/ref/file').read_text()") == "label\n"
+
+
+@pytest.mark.parametrize(
+    "script, is_swapped",
+    [
+        ("mv current previous; mv backup current", True),
+        ("cp -a backup copy; mkdir part; touch part/out; mv part output; touch log", False),
+    ],
+)
+def test_swap_on_a_file_server_is_noticed_after_a_new_entry(view, script, is_swapped):
+    view.run_script(
+        "mkdir -p server export/job; cd export/job; mkdir current backup kept;"
+        "echo first | tee current/label >kept/label; echo older >backup/label"
+    )
+    with view.start_fork(prefix=format_mount_namespace(f"{MIRROR} export server")) as fork:
+        view.run_script(f"cd export/job; {script}; touch current/log")
+        assert fork.evaluate("Path('server/job/kept/label').read_text()") == "first\n"
+        result = fork.evaluate("Path('server/job/current/label').read_text()")
+    assert CHANGE_MESSAGE in result["failure"] if is_swapped else result == "first\n"
+
+
+@pytest.mark.parametrize("is_tmpfs", [False, True])
+def test_write_through_a_mapping_of_an_unrelated_process_is_noticed(view, is_tmpfs):
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if is_tmpfs else "/var/tmp") as directory:
+        mappings = {}
+        for name in ("idle", "written"):
+            Path(directory, name).write_bytes(b"1" * 300_000)
+            with open(Path(directory, name), "r+b") as file:
+                mappings[name] = mmap.mmap(file.fileno(), 0)
+            mappings[name][-1:] = mappings[name][-2:-1]
+        with view.start_fork() as fork:
+            mappings["written"][-1:] = b"2"
+            mappings["written"].close()
+            assert fork.evaluate(f"Path('{directory}/idle').read_text()[-1]") == "1"
+            result = fork.evaluate(f"Path('{directory}/written').read_text()[-1]")
+    assert result != "2"
+    assert result == "1" or CHANGE_MESSAGE in result["failure"]
 
 
 def test_write_through_a_mapping_of_a_worker_is_noticed(view):

@@ -18,7 +18,9 @@
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
 #include "files/sqlite_files.h"
+#include "process/directory_entries.h"
 #include "process/kernel_time.h"
+#include "process/mounts.h"
 #include "system/procfs.h"
 
 namespace flockfork {
@@ -26,6 +28,7 @@ namespace {
 
 constexpr int kFileSystemIdIndex = 3;
 constexpr uint32_t kUnmappedId = UINT32_MAX - 1;
+constexpr size_t kMaxSearchedEntryCount = 4096;
 constexpr int kNameFlags = AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW;
 
 int64_t GetNanoseconds(const statx_timestamp& time) {
@@ -270,6 +273,40 @@ void FileDescriber::DescribeAccess(int directory_fd, const char* name,
   }
 }
 
+// Unlike a copy with its original's times, a renamed directory has entries with old change times.
+bool FileDescriber::WasDirectoryRenamed(int directory_fd, const std::string& name) const {
+  struct statx status {};
+  // The first call spares the server of a mount.
+  if (!ReadFileStatus(directory_fd, name.c_str(), AT_STATX_DONT_SYNC, status) ||
+      !S_ISDIR(status.stx_mode) || (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+      !ReadFileStatus(directory_fd, name.c_str(), AT_STATX_FORCE_SYNC, status) ||
+      !IsAfterFork(GetNanoseconds(status.stx_ctime)) ||
+      GetNanoseconds(status.stx_ctime) == GetNanoseconds(status.stx_mtime)) {
+    return false;
+  }
+  const UniqueFd directory(openat(directory_fd, name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const absl::StatusOr<std::vector<std::string>> names =
+      ListDirectory(directory.Get(), /*max_count=*/1);
+  return names.ok() && !names->empty() &&
+         ReadFileStatus(directory.Get(), names->front().c_str(), AT_STATX_DONT_SYNC, status) &&
+         !IsAfterFork(GetNanoseconds(status.stx_ctime));
+}
+
+bool FileDescriber::HasRenamedSubdirectory(int directory_fd, const struct statx& status) const {
+  std::string version = GetInodeVersion(status).SerializeAsString();
+  if (version == searched_version_) return has_renamed_subdirectory_;
+  searched_version_ = std::move(version);
+  has_renamed_subdirectory_ = false;
+  const UniqueFd directory(openat(directory_fd, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  size_t searched_count = 0;
+  VisitDirectoryEntries(directory.Get(), [&](const DirectoryEntry& entry) {
+    if (entry.IsDotEntry() || (entry.type != DT_DIR && entry.type != DT_UNKNOWN)) return true;
+    has_renamed_subdirectory_ = WasDirectoryRenamed(directory_fd, std::string(entry.name));
+    return !has_renamed_subdirectory_ && ++searched_count < kMaxSearchedEntryCount;
+  });
+  return has_renamed_subdirectory_;
+}
+
 void FileDescriber::DescribeChange(int directory_fd, const char* name,
                                    proto::FileAttributes& attributes) const {
   const proto::InodeVersion& version = attributes.version();
@@ -280,17 +317,23 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
   if (!IsAfterFork(version.change_time_ns())) return;
   // The builder of a file system image chooses its timestamps.
   const UniqueFd file(openat(directory_fd, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  if (GetFileSystemKind(file.Get()) == FileSystemKind::kImmutable) return;
+  const FileSystemKind kind = GetFileSystemKind(file.Get());
+  if (kind == FileSystemKind::kImmutable) return;
   if (!S_ISDIR(attributes.mode()) || IsAfterFork(version.birth_time_ns())) {
     attributes.set_has_changed(true);
     return;
   }
   // A change of the entries sets both timestamps. A rename sets only one, and those of the
-  // enclosing directory. The daemon knows better where it watches the file system.
-  struct statx enclosing {};
-  attributes.set_has_changed(version.change_time_ns() != version.modification_time_ns() &&
-                             (!ReadFileStatus(directory_fd, "", AT_STATX_FORCE_SYNC, enclosing) ||
-                              IsAfterFork(GetNanoseconds(enclosing.stx_ctime))));
+  // enclosing directory. After both, only the directory that has lost this name shows a swap. The
+  // daemon knows better where it watches the file system.
+  const bool has_equal_times = version.change_time_ns() == version.modification_time_ns();
+  if (!has_equal_times || (kind == FileSystemKind::kOther && *name != '\0')) {
+    struct statx enclosing {};
+    attributes.set_has_changed(
+        !ReadFileStatus(directory_fd, "", AT_STATX_FORCE_SYNC, enclosing) ||
+        (IsAfterFork(GetNanoseconds(enclosing.stx_ctime)) &&
+         (!has_equal_times || HasRenamedSubdirectory(directory_fd, enclosing))));
+  }
   attributes.set_handle(GetFileHandle(file.Get(), ""));
 }
 

@@ -39,9 +39,15 @@ class FileDescriber {
   bool OverridesModes() const;
   void DescribeAccess(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
   bool IsAfterFork(int64_t time_ns) const;
+  bool WasDirectoryRenamed(int directory_fd, const std::string& name) const;
+  // `status` is that of `directory_fd`.
+  bool HasRenamedSubdirectory(int directory_fd, const struct statx& status) const;
   void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
 
   const proto::FileReaderSetup setup_;
+  // The last result of HasRenamedSubdirectory, which the entries of one listing share.
+  mutable std::string searched_version_;
+  mutable bool has_renamed_subdirectory_ = false;
 };
 
 }  // namespace flockfork

@@ -121,7 +121,8 @@ void ReaderPool::StartWatches() {
   if (roots_->mount_watch == nullptr) return;
   const MountTable& mounts = roots_->mount_watch->GetInitialMounts();
   removal_watch_.emplace(roots_->directories.at("/").Get(), mounts);
-  if (list_processes_ != nullptr) ProtectSharedMappings(list_processes_(), mounts);
+  mapped_write_watch_.emplace(list_processes_ != nullptr ? list_processes_() : std::vector<pid_t>(),
+                              mounts, setup_);
 }
 
 absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
@@ -222,6 +223,10 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
   absl::call_once(watch_flag_, &ReaderPool::StartWatches, this);
   FF_ASSIGN_OR_RETURN(result, CallReader(query));
   FF_RETURN_IF_ERROR(CheckMount(query));
+  if (result.has_data() && mapped_write_watch_.has_value() &&
+      mapped_write_watch_->HasChanged(query, result.data())) {
+    return MakeChangedFileError(query.path());
+  }
   proto::FileAnswer& answer = *result.mutable_answer();
   if (result.has_data()) answer.set_digest(ComputeDigest(result.data()));
   FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "checkpoint/files/file_roots.h"
 #include "files/source/file_origin.h"
+#include "files/source/mapped_writes.h"
 #include "files/source/removal_watch.h"
 
 namespace flockfork {
@@ -48,6 +49,7 @@ class ReaderPool final : public FileOrigin {
   absl::once_flag watch_flag_;
   ProcessLister list_processes_;
   std::optional<RemovalWatch> removal_watch_;
+  std::optional<MappedWriteWatch> mapped_write_watch_;
 
   absl::Mutex mutex_;
   ConditionVariable reader_released_;

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Defect: on a served file server, a file is deleted after the fork, and a directory is swapped for an older one that
-#   then gets a new entry. One clone finds the file absent, and another reads the other directory's file.
+# Defect: on a served file server, a file is deleted after the fork, and a directory is deleted and replaced by an older one
+#   that then gets a new entry. One clone finds the file absent, and another reads the other directory's file.
 # Expected: each reads the bytes of the fork instant, or its attempt fails and names the change.
 # Symptom: actual absent older
 mirror_path=$(realpath "$(dirname "$0")/../../files/mirror_file_system.py")
@@ -13,7 +13,7 @@ from pathlib import Path
 
 with flockfork.fork(2, timeout=120, max_attempts=1) as cluster:
     if not cluster.is_clone and os.environ.get("CONTROL") != "1":
-        os.system("cd export; rm optional/label; mv current new; mv backup current; touch current/log")
+        os.system("cd export; rm optional/label; rm -r current; mv backup current; touch current/log")
     cluster.wait_barrier()
     if cluster.is_clone:
         path = Path("server", "optional" if cluster.member_id == 1 else "current", "label")
