@@ -6,17 +6,25 @@ Found by a tester (a model) of files, containers and users.
 
 **Cause.** The reader compares the server's timestamps with this host's fork instant.
 
-**Open; no fix exists** for a server that the parent's host may only read. Take a file with the change time T - 29 s, for a fork at T. On a correct server it was
-written before the fork and must be served. On one that lags 30 s it was written after the fork and must be refused. After the fork, both servers give the same
-answer to every read-only request: none returns the server's time, and no event reports another client's write. So only a request before the fork returns can
-tell them apart, and that for each file that a clone might open, which is the whole mount.
+**Fix where the server keeps access times.** An earlier argument held that no read-only request returns the server's time. One does: with `relatime`, the first read after a write sets the file's access time.
+If that time moves during the reader's own read, it gives a lower bound for the lag, and so for the change by this host's clock. A change after the fork fails the attempt. The daemon keeps the last 65,536
+such results, since a later read shows nothing.
+
+**Test.** `test_rewrite_on_a_file_server_whose_clock_lags_fails_each_attempt`, seen to fail on the old code. It also reads a file that was written just before the fork. NFS itself was not run.
+
+**Cost.** One more request to the server for each block of a file that nobody has read since its last write.
+
+**Open; no fix exists** if another process has read the file first, the server has `noatime`, or this host's cache answers the read, on a server that the parent's host may only read. Take a file with the change time T - 29 s, for a fork at T. On a correct server it was
+written before the fork and must be served. On one that lags 30 s it was written after the fork and must be refused. Both give the same
+answer to every read-only request about it, and no event reports another client's write. A write within 20 ms of the fork also passes, or 2 s with whole seconds.
 
 | Option | Why it fails |
 |---|---|
 | A margin | Fails each job whose input was written within it, and a larger lag still passes |
-| Create a file to read the server's clock | Needs a writable directory, and changes it. Each fork would wait for each server, also a hung one that it never uses |
+| Create a file to read the server's clock | Needs a writable directory, and changes its times for all other forks and programs |
+| Apply one file's lag to the whole server | A file system that reports access times late would then fail every recent file |
 | [Record the versions near the arguments](fast_server_clock_fails_detached_parent.md) | Built for stored images, whose capture may be slow. Before each `ff_fork` returns, it would cost a call to the server for each file |
 
 A `fork(2)` child also reads the later bytes, and the tasks of `map` cannot mix two versions.
 
-**Test.** `tests/known_bugs/scripts/slow_file_server_clock_gives_later_bytes.sh`.
+`tests/known_bugs/scripts/slow_file_server_clock_gives_later_bytes.sh` shows the remainder.

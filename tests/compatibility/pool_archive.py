@@ -39,7 +39,7 @@ PARENT_NAME = "aligner"
 STORED_FILE_NAME = "stored.txt"
 SEGMENT_JOB_COUNT = 256
 # A daemon can do without the files in these subdirectories of its data directory.
-DISPOSABLE_DIRECTORIES = {"image-cache", "job-files", "layers", "temporary"}
+DISPOSABLE_DIRECTORIES = {"image-cache", "job-files", "layers", "served-names", "temporary"}
 # Loading them into another etcd cluster would count as a restore from a backup.
 CLUSTER_ID_KEY = f"{KEY_PREFIX}job-service/cluster-id"
 CLUSTER_ID_FILE = "etcd-cluster-id"

@@ -95,6 +95,31 @@ def test_served_file_is_compared_across_forks(run_pool, is_replaced):
     assert is_replaced == ("ref/label" in errors and "has changed" in errors)
 
 
+@pytest.mark.parametrize("script", ["mv ref old; mv next ref", "rm ref/label", "rm ref/old.log"])
+def test_python_map_reads_one_version_across_forks(run_pool, script):
+    program = """import flockfork, os, sys, time
+def read_label(_):
+    label = open("ref/label").read().strip() if os.path.exists("ref/label") else "absent"
+    open(sys.argv[1], "w").close()
+    while not os.path.exists("changed"):  # Only the second fork lists it.
+        time.sleep(0.05)
+    return label
+try:
+    print(*flockfork.map(read_label, [0], clone_count=1, timeout=60))
+except flockfork.FlockforkError as error:
+    print(error)"""
+    with run_view_pool(run_pool, 3) as view:
+        view.run_script("mkdir ref next; echo old | tee ref/old.log >ref/label")
+        view.run_script("echo new >next/label")
+        started_path = view.shared_directory / "started"
+        parent = view.start_flockfork("run", "--", sys.executable, "-c", program, started_path)
+        wait_until(started_path.exists)
+        view.run_script(f"{script}; touch ref/log changed")
+        view.pool.inject_fault("host0", "restart")
+        output = parent.communicate(timeout=120)[0]
+    assert output == "old\n" or ("old.log" not in script and "has changed" in output)
+
+
 def test_detached_parent_gets_no_later_shared_file(separate_view, export_directory):
     view, label_path = separate_view, export_directory.with_name("mount") / "label"
     replace_label(export_directory / "label", "old")

@@ -263,3 +263,82 @@ def test_listing_of_a_written_directory_needs_none_of_its_removed_files(view, ex
         assert [fork.evaluate("sorted(os.listdir('job'))") for _ in range(2)] == [names] * 2
         assert fork.evaluate("Path('job/label').read_text()") == "text\n"
         assert CHANGE_MESSAGE in fork.evaluate(expression)["failure"]
+
+
+@pytest.mark.parametrize(
+    "script, expression",
+    [
+        ("rm -r data; mkdir data", "os.listdir('job/data')"),
+        ("mv data old; mkdir data", "os.path.exists('job/data/input')"),
+        ("mkdir new; mv data old; mv new data", "os.path.exists('job/data/input')"),
+        ("rm -r data; echo text >data", "glob.glob('job/*/input')"),
+        ("sed -i s/t/T/ data/input; gzip data/input", "os.path.exists('job/data/input')"),
+        ("rm data/input; : >data/input", "subprocess.getoutput('tar -c job/data | tar -xO')"),
+        ("rm link", "glob.glob('job/*/input')"),
+        ("chmod 0 data/input", "open('job/data/input').read()"),
+        ("chmod 0 data", "os.path.exists('job/data/input')"),
+    ],
+)
+@pytest.mark.parametrize("other_count", [0, 600])
+def test_change_does_not_pass_for_an_absent_file(view, script, expression, other_count):
+    view.run_script(
+        "mkdir -p job/data; cd job; echo text >data/input; ln -s data link;"
+        f"for name in . data; do seq -f $name/.%g {other_count} | xargs -r touch; done"
+    )
+    with view.start_fork(prefix=AS_USER) as fork:
+        view.run_script(f"cd job; {script}")
+        assert CHANGE_MESSAGE in fork.evaluate(expression)["failure"]
+
+
+def test_file_that_one_process_deletes_twice_is_not_absent(view):
+    view.run_script("mkdir job; echo text >job/input")
+    with view.start_fork(setup="path = Path('job/input')") as fork:
+        fork.evaluate("path.unlink(), path.touch(), path.unlink()", member_id=0)
+        assert CHANGE_MESSAGE in fork.evaluate("path.exists()")["failure"]
+
+
+def test_directory_that_is_closed_after_its_lookup_hides_no_file(view):
+    view.run_script("mkdir -p job/data; echo text >job/data/input")
+    with view.start_fork(prefix=AS_USER) as fork:
+        assert fork.evaluate("os.path.isdir('job/data')") is True
+        view.run_script("chmod 700 job")
+        assert CHANGE_MESSAGE in fork.evaluate("os.path.exists('job/data/input')")["failure"]
+
+
+def test_new_directories_and_logs_of_other_users_fail_no_clone(view):
+    view.run_script("mkdir -m 777 job; cd job; install -m 600 /dev/null log; mkdir -m 700 closed")
+    with view.start_fork(prefix=AS_USER) as fork:
+        view.run_script(
+            "cd job; echo line >>log; touch closed/new; mkdir -m 777 output part; mv part renamed;"
+            "mkdir -m 700 private; chmod 710 private"
+        )
+        assert fork.evaluate("os.system('ls -l job >/dev/null')") == 0
+        for path in ("job/log", "job/closed/new", "job/private/file"):
+            assert fork.evaluate(f"open('{path}')") == "EACCES"
+        for name in ("output", "renamed"):
+            assert fork.evaluate(f"Path('job/{name}/own').write_text('own')") == 3
+
+
+def test_deletion_on_one_volume_is_not_listed_on_another(view):
+    prefix = format_mount_namespace(
+        "for name in data secret; do mkdir $name; mkfs.ext4 -q $name.img 16M >&2;"
+        "mount -o loop $name.img $name; rmdir $name/lost+found; touch $name/$name; done"
+    )
+    with view.start_fork(prefix=prefix) as fork:
+        assert fork.evaluate("os.system('touch data/log; rm secret/secret')", member_id=0) == 0
+        assert sorted(fork.evaluate("os.listdir('data')")) == ["data", "log"]
+        assert fork.evaluate("os.listdir('secret')") == ["secret"]
+
+
+def test_rewrite_on_a_file_server_whose_clock_lags_fails_each_attempt(view):
+    prefix = format_mount_namespace(
+        "mkdir export server; mount -t tmpfs -o relatime tmpfs export;"
+        f"echo first | tee export/kept >export/written; {MIRROR} export server 30"
+    )
+    with view.start_fork(clone_count=2, prefix=prefix) as fork:
+        # A write within a tick of the fork instant could also have preceded it.
+        assert fork.evaluate("os.system('sleep 1; echo later >export/written')", member_id=0) == 0
+        assert fork.evaluate("Path('server/kept').read_text()") == "first\n"
+        for clone_id in (1, 2):
+            result = fork.evaluate("Path('server/written').read_text()", clone_id)
+            assert CHANGE_MESSAGE in result["failure"]

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/fanotify.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <cstring>
@@ -20,12 +21,16 @@ namespace {
 
 constexpr absl::string_view kWatchedTypes[] = {"btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs"};
 constexpr unsigned kMarkFlags = FAN_MARK_ADD | FAN_MARK_FILESYSTEM | FAN_MARK_DONT_FOLLOW;
+constexpr size_t kFileSystemIdBytes = 4;
 constexpr Duration kDrainInterval = 50ms;
 
-std::string EncodeHandle(const char* bytes) {
+// The root directories of all ext4 volumes have one handle. Only the first half of `file_system_id`
+// is equal for all subvolumes of Btrfs.
+std::string EncodeHandle(const char* file_system_id, const char* bytes) {
   uint32_t handle_bytes = 0;  // The first field of struct file_handle.
   std::memcpy(&handle_bytes, bytes, sizeof handle_bytes);
-  return {bytes, sizeof(file_handle) + handle_bytes};
+  return std::string(file_system_id, kFileSystemIdBytes)
+      .append(bytes, sizeof(file_handle) + handle_bytes);
 }
 
 }  // namespace
@@ -90,10 +95,11 @@ void FanotifyGroup::ReadEvents() {
       std::memcpy(&metadata, next, sizeof metadata);
       Event event{.mask = metadata.mask};
       if ((metadata.mask & FAN_Q_OVERFLOW) == 0 && metadata.event_len > sizeof metadata) {
-        const char* const handle = next + sizeof metadata + sizeof(fanotify_event_info_fid);
-        event.handle = EncodeHandle(handle);
+        const char* const record = next + sizeof metadata;
+        const char* const handle = record + sizeof(fanotify_event_info_fid);
+        event.handle = EncodeHandle(record + offsetof(fanotify_event_info_fid, fsid), handle);
         if ((options_.report_flags & FAN_REPORT_NAME) != 0) {
-          event.name = handle + event.handle.size();
+          event.name = handle + event.handle.size() - kFileSystemIdBytes;
         }
       }
       options_.handle_event(event);
@@ -110,13 +116,17 @@ void FanotifyGroup::DrainEvents() {
   }
 }
 
-std::string GetFileHandle(int directory_fd, const char* name) {
+std::string GetFileHandle(int fd) {
   alignas(file_handle) char buffer[sizeof(file_handle) + MAX_HANDLE_SZ] = {};
   auto* const handle = reinterpret_cast<file_handle*>(buffer);
   handle->handle_bytes = MAX_HANDLE_SZ;
   int mount_id = 0;
-  if (name_to_handle_at(directory_fd, name, handle, &mount_id, AT_EMPTY_PATH) != 0) return "";
-  return EncodeHandle(buffer);
+  struct statfs file_system {};
+  if (name_to_handle_at(fd, "", handle, &mount_id, AT_EMPTY_PATH) != 0 ||
+      fstatfs(fd, &file_system) != 0) {
+    return "";
+  }
+  return EncodeHandle(reinterpret_cast<const char*>(&file_system.f_fsid), buffer);
 }
 
 }  // namespace flockfork

@@ -53,7 +53,7 @@ class FanotifyGroup {
 // Whether `mount` has users' files on a local disk or in memory.
 bool IsLocalDataMount(const MountEntry& mount);
 
-// Returns an empty string if the file system has no handles. `name` can be empty.
-std::string GetFileHandle(int directory_fd, const char* name);
+// Returns an empty string if the file system has no handles.
+std::string GetFileHandle(int fd);
 
 }  // namespace flockfork

@@ -295,9 +295,11 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   page_source_ = page_source.get();
   std::shared_ptr<FileOrigin> file_origin = captured_image_->stored_files;
   if (const auto& roots = captured_image_->file_roots) {
+    const auto parent_pid = static_cast<pid_t>(record_.parent_pid());
     file_origin = std::make_shared<ReaderPool>(
-        roots, descriptor,
-        std::bind_front(ListProcessTree, static_cast<pid_t>(record_.parent_pid())));
+        roots, descriptor, std::bind_front(ListProcessTree, parent_pid),
+        NameLog::Options{context_.config.data_directory / "served-names", record_.owner_uid(),
+                         parent_pid});
   }
   FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, context_.files, std::move(spec), group,
                                             std::move(page_source), std::move(file_origin),

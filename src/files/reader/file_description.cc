@@ -176,11 +176,28 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
   }
   // Programs such as tar(1) do not open an empty file, so they would get no error.
   const proto::InodeVersion& version = attributes.version();
+  const bool is_emptied = attributes.has_changed() && S_ISREG(status.stx_mode) &&
+                          version.size_bytes() == 0 &&
+                          IsAfterFork(version.modification_time_ns()) &&
+                          version.birth_time_ns() != 0 && !IsAfterFork(version.birth_time_ns());
+  // A clone's kernel would deny the access without a request to the view.
+  const bool has_lost_access = !is_mounted_directory && !name.empty() &&
+                               IsAfterFork(version.change_time_ns()) &&
+                               MayHaveLostAccess(directory_fd, name.c_str());
   const bool is_transient = IsTransientFile(name);
   errno = ESTALE;
-  return !attributes.has_changed() || is_transient || !S_ISREG(status.stx_mode) ||
-         version.size_bytes() != 0 || !IsAfterFork(version.modification_time_ns()) ||
-         version.birth_time_ns() == 0 || IsAfterFork(version.birth_time_ns());
+  return is_transient || (!is_emptied && !has_lost_access);
+}
+
+// A write, as to another user's log, sets both timestamps.
+bool FileDescriber::MayHaveLostAccess(int directory_fd, const char* name) const {
+  struct statx status {};
+  if (!ReadFileStatus(directory_fd, name, AT_STATX_SYNC_AS_STAT, status)) return false;
+  const proto::InodeVersion version = GetInodeVersion(status);
+  const int permission = S_ISDIR(status.stx_mode) ? X_OK : R_OK;
+  return IsAfterFork(version.change_time_ns()) && !IsAfterFork(version.birth_time_ns()) &&
+         version.change_time_ns() != version.modification_time_ns() &&
+         faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 && errno == EACCES;
 }
 
 // A checkpoint, which moves commits out of the log, changes the database itself.
@@ -205,7 +222,7 @@ std::string FileDescriber::GetChangedDirectoryHandle(int directory_fd) const {
   struct statx status {};
   const bool has_changed = ReadFileStatus(directory_fd, "", AT_STATX_DONT_SYNC, status) &&
                            IsAfterFork(GetNanoseconds(status.stx_ctime));
-  return has_changed ? GetFileHandle(directory_fd, "") : "";
+  return has_changed ? GetFileHandle(directory_fd) : "";
 }
 
 // Some file systems have only whole seconds.
@@ -334,7 +351,7 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
         (IsAfterFork(GetNanoseconds(enclosing.stx_ctime)) &&
          (!has_equal_times || HasRenamedSubdirectory(directory_fd, enclosing))));
   }
-  attributes.set_handle(GetFileHandle(file.Get(), ""));
+  attributes.set_handle(GetFileHandle(file.Get()));
 }
 
 }  // namespace flockfork

@@ -19,7 +19,7 @@ class FileDescriber {
   explicit FileDescriber(proto::FileReaderSetup setup) : setup_(std::move(setup)) {}
 
   // An empty `name` stands for `directory_fd` itself. Returns false and sets errno on failure,
-  // which is ESTALE for a file that has been emptied since the fork.
+  // which is ESTALE for a file that has been emptied since the fork, or if MayHaveLostAccess.
   // Changes the working directory.
   bool DescribeFile(int directory_fd, const std::string& name,
                     proto::FileAttributes& attributes) const;
@@ -30,6 +30,10 @@ class FileDescriber {
 
   // Returns the result of GetFileHandle if the directory's entries have changed since the fork.
   std::string GetChangedDirectoryHandle(int directory_fd) const;
+
+  // Whether the calling process may not read the file or search the directory, whose mode or owner
+  // can have changed since the fork. `name` can be empty.
+  bool MayHaveLostAccess(int directory_fd, const char* name) const;
 
   // Gives `answer` the attributes of `directory_fd` with their ACL, if DescribeFile defers that.
   void DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const;

@@ -5,11 +5,13 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <optional>
 
 #include "base/file_io.h"
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
 #include "process/directory_entries.h"
+#include "process/kernel_time.h"
 #include "process/mounts.h"
 
 namespace flockfork {
@@ -47,6 +49,50 @@ absl::Status CheckFileVersion(int fd, const proto::FileQuery& query) {
                             actual.change_time_ns() == expected.change_time_ns();
   return is_unchanged ? absl::OkStatus() : MakeChangedFileError(query.path());
 }
+
+// Measures how far a file server's clock lags. With relatime, the first read after a write sets the
+// file's access time to the server's present time.
+class ClockLagProbe {
+ public:
+  // Precedes the read.
+  explicit ClockLagProbe(int fd) : fd_(fd) {
+    if (GetFileSystemKind(fd) != FileSystemKind::kOther) return;
+    const std::optional<Times> cached = ReadTimes(AT_STATX_DONT_SYNC);
+    if (!cached.has_value() || cached->access_ns > cached->change_ns) return;
+    start_time_ns_ = ToNanoseconds(ReadClock(CLOCK_REALTIME));
+    earlier_ = ReadTimes(AT_STATX_FORCE_SYNC);
+  }
+
+  // Follows the read and a call that has asked the server. Returns a lower bound, or 0.
+  int64_t ComputeLagNanoseconds() const {
+    const std::optional<Times> later = earlier_ ? ReadTimes(AT_STATX_DONT_SYNC) : std::nullopt;
+    if (!later.has_value() || later->access_ns <= earlier_->access_ns ||
+        later->access_ns < later->change_ns) {
+      return 0;
+    }
+    constexpr int64_t kTickNs = 20'000'000;
+    const bool is_rounded = later->access_ns % kNanosecondsPerSecond == 0;
+    const int64_t resolution_ns = is_rounded ? 2 * kNanosecondsPerSecond : kTickNs;
+    return std::max<int64_t>(start_time_ns_ - later->access_ns - resolution_ns, 0);
+  }
+
+ private:
+  struct Times {
+    int64_t access_ns = 0;
+    int64_t change_ns = 0;
+  };
+
+  std::optional<Times> ReadTimes(int sync_flag) const {
+    struct statx status {};
+    if (!ReadFileStatus(fd_, "", sync_flag, status)) return std::nullopt;
+    return Times{ToNanoseconds(timespec{status.stx_atime.tv_sec, status.stx_atime.tv_nsec}),
+                 GetInodeVersion(status).change_time_ns()};
+  }
+
+  const int fd_;
+  int64_t start_time_ns_ = 0;
+  std::optional<Times> earlier_;
+};
 
 }  // namespace
 
@@ -114,14 +160,13 @@ absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
     answer.set_error_number(ENOENT);
     return absl::OkStatus();
   }
-  if (DescribeEntry(directory.Get(), query.path(), *answer.mutable_attributes())) {
-    return absl::OkStatus();
+  if (!DescribeEntry(directory.Get(), query.path(), *answer.mutable_attributes())) {
+    if (errno != ENOENT && errno != ENAMETOOLONG && !IsDenial(errno)) {
+      return MakeOpenError(query.path());
+    }
+    answer.set_error_number(errno);
+    answer.clear_attributes();
   }
-  if (errno != ENOENT && errno != ENAMETOOLONG && !IsDenial(errno)) {
-    return MakeOpenError(query.path());
-  }
-  answer.set_error_number(errno);
-  answer.clear_attributes();
   answer.set_directory_handle(describer_.GetChangedDirectoryHandle(directory.Get()));
   return absl::OkStatus();
 }
@@ -219,11 +264,27 @@ absl::Status FileReader::ReadBlock(const proto::FileQuery& query, proto::FileRes
   const uint64_t offset = std::min(query.block_index() * kFileBlockBytes, size_bytes);
   std::string& data = *result.mutable_data();
   data.resize(std::min(kFileBlockBytes, size_bytes - offset));
+  const ClockLagProbe probe(file.Get());
   const auto read_bytes = ReadFullyAt(file.Get(), offset, std::as_writable_bytes(std::span(data)));
   // The order matters: a write sets the file's timestamps before it changes any byte.
   FF_RETURN_IF_ERROR(CheckFileVersion(file.Get(), query));
   FF_RETURN_IF_ERROR(AddContext(read_bytes.status(), query.path()));
+  if (const int64_t lag_ns = probe.ComputeLagNanoseconds(); lag_ns > 0) {
+    result.mutable_answer()->mutable_attributes()->mutable_version()->set_change_time_ns(
+        query.expected_version().change_time_ns() + lag_ns);
+  }
   return *read_bytes == data.size() ? absl::OkStatus() : MakeChangedFileError(query.path());
+}
+
+// The denial comes from the deepest directory that the parent can still reach.
+bool FileReader::IsDenialNew(const std::string& path) const {
+  for (std::filesystem::path directory = path;; directory = directory.parent_path()) {
+    if (const auto held = directories_.find(directory); held != directories_.end()) {
+      return describer_.MayHaveLostAccess(held->second.Get(), "");
+    }
+    const UniqueFd fd = OpenPath(directory, O_PATH | O_DIRECTORY);
+    if (fd.IsValid()) return describer_.MayHaveLostAccess(fd.Get(), "");
+  }
 }
 
 absl::StatusOr<proto::FileResult> FileReader::AnswerQuery(const proto::FileQuery& query) const {
@@ -237,6 +298,9 @@ absl::StatusOr<proto::FileResult> FileReader::AnswerQuery(const proto::FileQuery
     FF_RETURN_IF_ERROR(ReadBlock(query, result));
   } else {
     FF_RETURN_IF_ERROR(ReadEntries(query, *result.mutable_answer()));
+  }
+  if (result.answer().error_number() == EACCES && IsDenialNew(query.path())) {
+    return MakeChangedFileError(query.path());
   }
   return result;
 }

@@ -19,7 +19,8 @@ class FileReader {
       : describer_(setup), directories_(std::move(directories)) {}
 
   // An error that the parent would get is an answer. DataLoss means that the file differs from the
-  // query's expected version, and any other error may pass.
+  // query's expected version, and any other error may pass. The answer for a block has attributes
+  // only if the file server's clock lags: the earliest change time by this host's clock.
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) const;
 
  private:
@@ -35,6 +36,7 @@ class FileReader {
   void DescribeMountAccess(const std::string& path, proto::FileAnswer& answer) const;
   absl::Status ReadEntries(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   absl::Status ReadBlock(const proto::FileQuery& query, proto::FileResult& result) const;
+  bool IsDenialNew(const std::string& path) const;
 
   const FileDescriber describer_;
   const std::map<std::string, UniqueFd> directories_;

@@ -1,6 +1,5 @@
 #include "files/source/reader_pool.h"
 
-#include <dirent.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -14,6 +13,8 @@
 #include "files/block_cache.h"
 #include "files/file_lookup.h"
 #include "files/operating_system.h"
+#include "files/source/change_times.h"
+#include "files/source/removed_names.h"
 #include "files/system_files.h"
 #include "files/view/private_layers.h"
 #include "process/mounts.h"
@@ -81,9 +82,11 @@ class ReaderPool::Reader {
 };
 
 ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor,
-                       ProcessLister list_processes)
+                       ProcessLister list_processes,
+                       std::optional<NameLog::Options> name_log_options)
     : ReaderPool(std::move(roots), DescribeParent(descriptor)) {
   list_processes_ = std::move(list_processes);
+  name_log_options_ = std::move(name_log_options);
 }
 
 ReaderPool::ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup)
@@ -120,7 +123,10 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
 void ReaderPool::StartWatches() {
   if (roots_->mount_watch == nullptr) return;
   const MountTable& mounts = roots_->mount_watch->GetInitialMounts();
-  removal_watch_.emplace(roots_->directories.at("/").Get(), mounts);
+  removal_watch_.emplace(roots_->directories.at("/").Get(), mounts, RemovalWatch::Limits());
+  if (name_log_options_.has_value()) {
+    name_log_.emplace(*name_log_options_, roots_->fork_time_ns, roots_->is_backdated);
+  }
   mapped_write_watch_.emplace(list_processes_ != nullptr ? list_processes_() : std::vector<pid_t>(),
                               mounts, setup_);
 }
@@ -141,36 +147,20 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
   return *has_other_mount ? MakeChangedFileError(query.path()) : absl::OkStatus();
 }
 
-// A removed name stays in its listing, without attributes, and its lookup fails the attempt.
 absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
   const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
-  if (handle.empty() || !removal_watch_.has_value() || IsTransientFile(query.path())) {
-    return absl::OkStatus();
-  }
-  if (query.kind() == proto::FileQuery::ATTRIBUTES) {
-    const bool was_removed =
-        answer.error_number() == ENOENT &&
-        removal_watch_->WasRemoved(handle, std::filesystem::path(query.path()).filename());
-    return was_removed ? MakeChangedFileError(query.path()) : absl::OkStatus();
-  }
-  auto& entries = *answer.mutable_entries();
-  const int listed_count = entries.size();
-  for (const auto& [name, is_directory] : removal_watch_->ListRemovedNames(handle)) {
-    if (IsTransientFile(name) ||
-        std::ranges::binary_search(entries.begin(), entries.begin() + listed_count, name, {},
-                                   &proto::FileAnswer::Entry::name)) {
-      continue;
-    }
-    proto::FileAnswer::Entry& entry = *entries.Add();
-    entry.set_name(name);
-    entry.set_type(is_directory ? DT_DIR : DT_REG);  // Spares a directory walk the lookup.
-    entry.set_inode(UINT32_MAX);                     // readdir(3) skips the inode number 0.
-    entry.set_listing_index(entries.size() - 1);
-  }
-  std::sort(entries.pointer_begin(), entries.pointer_end(),
-            [](const auto* left, const auto* right) { return left->name() < right->name(); });
-  return absl::OkStatus();
+  if (handle.empty() || !removal_watch_.has_value()) return absl::OkStatus();
+  const auto get_state = [&](const std::string& name) {
+    const RemovalWatch::NameState state = name_log_.has_value()
+                                              ? name_log_->GetNameState(query, name)
+                                              : RemovalWatch::NameState::kNotRemoved;
+    return std::max(state, removal_watch_->GetNameState(handle, name));
+  };
+  if (query.kind() == proto::FileQuery::ATTRIBUTES) return CheckLookup(query, answer, get_state);
+  std::optional<RemovalWatch::Names> names = removal_watch_->ListRemovedNames(handle);
+  if (names.has_value() && name_log_.has_value()) names->merge(name_log_->ListNames(query));
+  return AddRemovedNames(query, names, get_state, answer);
 }
 
 // If the parent is a clone, its first write in a directory gives that a new birth time.
@@ -205,6 +195,30 @@ void ReaderPool::ApplyRenameWatch(const std::string& path,
   attributes.clear_handle();
 }
 
+void ReaderPool::CompleteAttributes(const proto::FileQuery& query, const std::string& path,
+                                    proto::FileAttributes& attributes) const {
+  ApplyRenameWatch(path, attributes);
+  const bool is_entry = query.kind() == proto::FileQuery::ATTRIBUTES || path != query.path();
+  if (name_log_.has_value() && is_entry && !roots_->directories.contains(path) &&
+      name_log_->IsOtherDirectory(query, std::filesystem::path(path).filename(), attributes)) {
+    attributes.set_has_changed(true);
+  }
+}
+
+// Finds the writes that the reader's comparison of timestamps has missed.
+absl::Status ReaderPool::CheckBlock(const proto::FileQuery& query,
+                                    proto::FileResult& result) const {
+  if (result.answer().has_attributes()) {
+    RecordChangeTime(query.expected_version(),
+                     result.answer().attributes().version().change_time_ns());
+    result.mutable_answer()->clear_attributes();
+  }
+  const bool has_changed =
+      HasChangeTimeSince(query.expected_version(), roots_->fork_time_ns) ||
+      (mapped_write_watch_.has_value() && mapped_write_watch_->HasChanged(query, result.data()));
+  return has_changed ? MakeChangedFileError(query.path()) : absl::OkStatus();
+}
+
 absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery& query) {
   proto::FileResult result;
   if (query.kind() == proto::FileQuery::OPERATING_SYSTEM) {
@@ -223,18 +237,19 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
   absl::call_once(watch_flag_, &ReaderPool::StartWatches, this);
   FF_ASSIGN_OR_RETURN(result, CallReader(query));
   FF_RETURN_IF_ERROR(CheckMount(query));
-  if (result.has_data() && mapped_write_watch_.has_value() &&
-      mapped_write_watch_->HasChanged(query, result.data())) {
-    return MakeChangedFileError(query.path());
-  }
   proto::FileAnswer& answer = *result.mutable_answer();
-  if (result.has_data()) answer.set_digest(ComputeDigest(result.data()));
-  FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));
-  if (answer.has_attributes()) ApplyRenameWatch(query.path(), *answer.mutable_attributes());
+  if (result.has_data()) {
+    FF_RETURN_IF_ERROR(CheckBlock(query, result));
+    answer.set_digest(ComputeDigest(result.data()));
+  }
+  if (answer.has_attributes())
+    CompleteAttributes(query, query.path(), *answer.mutable_attributes());
   for (proto::FileAnswer::Entry& entry : *answer.mutable_entries()) {
     if (!entry.has_attributes()) continue;
-    ApplyRenameWatch(JoinPath(query.path(), entry.name()), *entry.mutable_attributes());
+    CompleteAttributes(query, JoinPath(query.path(), entry.name()), *entry.mutable_attributes());
   }
+  FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));
+  if (name_log_.has_value()) name_log_->AppendAnswer(query, answer);
   return result;
 }
 

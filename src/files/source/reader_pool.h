@@ -12,6 +12,7 @@
 #include "checkpoint/files/file_roots.h"
 #include "files/source/file_origin.h"
 #include "files/source/mapped_writes.h"
+#include "files/source/name_log.h"
 #include "files/source/removal_watch.h"
 
 namespace flockfork {
@@ -23,7 +24,8 @@ class ReaderPool final : public FileOrigin {
 
   // `list_processes` returns the parent and its descendants. It can be null.
   ReaderPool(std::shared_ptr<const FileRoots> roots, const proto::Descriptor& descriptor,
-             ProcessLister list_processes = nullptr);
+             ProcessLister list_processes = nullptr,
+             std::optional<NameLog::Options> name_log_options = std::nullopt);
   // `roots` replaces the directory paths and the fork time of `setup`.
   ReaderPool(std::shared_ptr<const FileRoots> roots, proto::FileReaderSetup setup);
   ~ReaderPool() override;
@@ -39,6 +41,10 @@ class ReaderPool final : public FileOrigin {
   absl::Status CheckMount(const proto::FileQuery& query) const;
   bool IsCopiedSinceFork(const std::string& path, const proto::FileAttributes& attributes) const;
   void ApplyRenameWatch(const std::string& path, proto::FileAttributes& attributes) const;
+  // `path` is that of `query` or of one of its entries.
+  void CompleteAttributes(const proto::FileQuery& query, const std::string& path,
+                          proto::FileAttributes& attributes) const;
+  absl::Status CheckBlock(const proto::FileQuery& query, proto::FileResult& result) const;
   absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   // A null `reader` has ended.
   void ReleaseReader(std::unique_ptr<Reader> reader);
@@ -48,6 +54,8 @@ class ReaderPool final : public FileOrigin {
   // From the first query on, so that a fork without served mounts costs nothing.
   absl::once_flag watch_flag_;
   ProcessLister list_processes_;
+  std::optional<NameLog::Options> name_log_options_;
+  std::optional<NameLog> name_log_;
   std::optional<RemovalWatch> removal_watch_;
   std::optional<MappedWriteWatch> mapped_write_watch_;
 

@@ -1,18 +1,20 @@
 #!/bin/bash
-# Defect: the clock of a served file system's server lags 30 s. A file that is rewritten after the fork
-#   counts as unchanged, and the clone reads the later bytes.
+# Defect: the clock of a served file system's server lags 30 s. A file that is rewritten after the fork,
+#   and then read by another process, counts as unchanged. The clone reads the later bytes.
 # Expected: it reads the bytes of the fork instant, or its attempt fails and names the change.
 # Symptom: expected old, actual new
 mirror_path=$(realpath "$(dirname "$0")/../../files/mirror_file_system.py")
 . "$(dirname "$0")/../setup.sh" --hosts 2
 mkdir export server && echo old >export/ref.fa || exit 2
 cat >parent.py <<'PYTHON'
-import flockfork
+import flockfork, time
 from pathlib import Path
 
 with flockfork.fork(1, timeout=120, max_attempts=1) as cluster:
     if not cluster.is_clone:
         Path("export/ref.fa").write_text("new\n")
+        time.sleep(0.1)  # The access time differs from the change time.
+        Path("export/ref.fa").read_text()
     cluster.wait_barrier()
     if cluster.is_clone:
         cluster.commit_result(Path("server/ref.fa").read_bytes())

@@ -1,0 +1,16 @@
+# A deleted link hid its directory from a walk
+
+Found by a tester (a model) of the core.
+
+**Symptom.** A link to a directory was deleted after the fork. The clone's `glob("samples/*/reads.fq")` skipped it, and the clone committed.
+
+**Cause.** fanotify does not tell a link from a file. Each removed name was listed as a regular file, so that [a deleted log fails no walk](served_listing_is_not_of_fork_instant.md).
+
+**Fix.** A removed name has no type, so a walk looks it up and fails the attempt. Only a name with an extension of up to five lowercase letters is still listed as a file.
+
+**Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
+
+**Cost.** A walk fails in a directory that has lost a file without such an extension.
+
+**Open** for a link with one, such as `a.zarr` (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
+the exception, each deleted log fails `find` and `os.walk` again.
