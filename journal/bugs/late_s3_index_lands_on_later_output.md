@@ -24,7 +24,6 @@ An output's metadata now says that it gets an index, and the earlier job then le
 
 **Cost.** About eight more HEAD requests for a sorted job.
 
-**Limits.** MinIO has no conditional deletion, so these remain. The deletion of an index by a job that writes none, or that has failed, can remove
-the index of a job that commits within the next 3 s, as `test_unsorted_job_spares_the_index_of_a_concurrent_job` shows. Only a wait of 3 s in every sorted job would close that. By reading, a late `.bai` stays beside a later job's `.csi`. A server that ignores conditions lets delayed requests through. Only MinIO was tried.
+**Limits.** MinIO's unconditional deletion has [its own file](s3_deletion_removes_concurrent_index.md). By reading, a late `.bai` stays beside a later job's `.csi`. A server that ignores conditions lets delayed requests through. Only MinIO was tried.
 
 **Test.** `tests/storage/test_late_s3_requests.py`.

@@ -19,6 +19,9 @@ using proto::StagedFiles;
 // The cleanup process runs its actions in the order of their keys. This one precedes all paths and
 // object IDs, whose actions delete what it has left.
 constexpr char kResolutionKey[] = "!resolution";
+// Concurrent jobs could otherwise refuse each other's placeholders forever.
+constexpr int kMaxConditionalInvalidationCount = 8;
+constexpr int kMaxUploadAttemptCount = 4;
 
 absl::Status RenameStagedFile(const StagedFiles::Rename& file, const StagedObjects& objects) {
   // Unlike access(2), open(2) makes an NFS client revalidate its cache.
@@ -178,17 +181,22 @@ void FileStager::StageCollection(const std::string& path) {
 absl::Status FileStager::StageUpload(const std::string& url, const std::string& content,
                                      const UploadSelector& select_upload,
                                      const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(const proto::Destination destination, BeginDestination(url, {}, access));
   StagedFiles::Upload* upload = nullptr;
-  UpdateFiles([&](StagedFiles& files) {
-    upload = select_upload(files);
-    *upload->mutable_destination() = destination;
-  });
-  FF_ASSIGN_OR_RETURN(const proto::PartReceipt part, WritePart(destination, 0, 0, content, access));
-  UpdateFiles([&](StagedFiles& /*files*/) { *upload->mutable_part() = part; });
-  const absl::MutexLock lock(&mutex_);
-  contents_[destination.s3_upload().object_id()] = content;
-  return absl::OkStatus();
+  for (int attempt_count = 1;; ++attempt_count) {
+    FF_ASSIGN_OR_RETURN(const proto::Destination destination, BeginDestination(url, {}, access));
+    UpdateFiles([&](StagedFiles& files) {
+      if (upload == nullptr) upload = select_upload(files);
+      *upload->mutable_destination() = destination;
+    });
+    const absl::StatusOr<proto::PartReceipt> part = WritePart(destination, 0, 0, content, access);
+    // The successor of another job's controller aborts the empty uploads to its keys.
+    if (absl::IsAborted(part.status()) && attempt_count < kMaxUploadAttemptCount) continue;
+    FF_RETURN_IF_ERROR(part.status());
+    UpdateFiles([&](StagedFiles& /*files*/) { *upload->mutable_part() = *part; });
+    const absl::MutexLock lock(&mutex_);
+    contents_[destination.s3_upload().object_id()] = content;
+    return absl::OkStatus();
+  }
 }
 
 absl::Status FileStager::StageOldIndex(const std::string& url, bool is_readable,
@@ -213,18 +221,15 @@ absl::Status FileStager::StageOldIndex(const std::string& url, bool is_readable,
 absl::Status FileStager::StageIndex(const proto::Destination& destination, const OutputIndex& index,
                                     const StorageAccess& access) {
   const std::string& url = destination.name();
-  const absl::StatusOr<S3ObjectInfo> earlier = InspectS3Object(url, access);
-  FF_RETURN_IF_ERROR(AddContext(earlier.status(), "cannot inspect output " + url));
-  UpdateFiles([&](StagedFiles& files) {
-    StagedFiles::Output& output = *files.mutable_output();
-    output.set_url(url);
-    output.set_object_id(destination.s3_upload().object_id());
-    output.set_earlier_etag(earlier->etag);
-    for (StagedFiles::Rename& file : *files.mutable_renames()) {
-      file.set_earlier_version(ReadPathVersion(file.path()));
-    }
-  });
   const std::string index_url = index.suffix.empty() ? "" : url + index.suffix;
+  FF_RETURN_IF_ERROR(StageOldIndexes(url, destination.s3_upload().object_id(), index_url, access));
+  if (index_url.empty()) return absl::OkStatus();
+  return StageUpload(index_url, index.content, &StagedFiles::mutable_index, access);
+}
+
+absl::Status FileStager::StageOldIndexes(const std::string& url, const std::string& object_id,
+                                         const std::string& index_url,
+                                         const StorageAccess& access) {
   std::map<std::string, S3ObjectInfo::State> states;
   bool can_list_bucket = false;
   for (const std::string& old_url : ListIndexPaths(url)) {
@@ -232,7 +237,22 @@ absl::Status FileStager::StageIndex(const proto::Destination& destination, const
     FF_RETURN_IF_ERROR(AddContext(object.status(), "cannot inspect the old index " + old_url));
     states[old_url] = object->state;
     can_list_bucket |= object->state == S3ObjectInfo::kAbsent;
+    const absl::MutexLock lock(&mutex_);
+    old_index_etags_[old_url] = object->etag;
   }
+  // In this order, an index that keeps its ETag is not newer than the inspected output.
+  const absl::StatusOr<S3ObjectInfo> earlier = InspectS3Object(url, access);
+  FF_RETURN_IF_ERROR(AddContext(earlier.status(), "cannot inspect output " + url));
+  UpdateFiles([&](StagedFiles& files) {
+    files.clear_old_indexes();
+    StagedFiles::Output& output = *files.mutable_output();
+    output.set_url(url);
+    output.set_object_id(object_id);
+    output.set_earlier_etag(earlier->etag);
+    for (StagedFiles::Rename& file : *files.mutable_renames()) {
+      file.set_earlier_version(ReadPathVersion(file.path()));
+    }
+  });
   for (const auto& [old_url, state] : states) {
     const bool is_readable = state == S3ObjectInfo::kPresent;
     const bool is_removed = old_url != index_url;
@@ -244,13 +264,25 @@ absl::Status FileStager::StageIndex(const proto::Destination& destination, const
       FF_RETURN_IF_ERROR(StageOldIndex(old_url, is_readable, access));
     }
   }
-  if (index_url.empty()) return absl::OkStatus();
-  return StageUpload(index_url, index.content, &StagedFiles::mutable_index, access);
+  return absl::OkStatus();
 }
 
-absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) const {
-  const UploadContents contents = GetContents();
-  return StagedObjects(GetFiles(), &contents, access).PublishPlaceholders();
+// A placeholder must not replace another job's index, of which there is no backup.
+absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    absl::ReleasableMutexLock lock(&mutex_);
+    const StagedFiles files = files_;
+    const UploadContents contents = contents_;
+    const ObjectEtags etags =
+        attempt_count <= kMaxConditionalInvalidationCount ? old_index_etags_ : ObjectEtags();
+    lock.Release();
+    const StagedObjects objects(files, &contents, access);
+    FF_ASSIGN_OR_RETURN(const bool is_invalidated, objects.PublishPlaceholders(etags));
+    if (is_invalidated) return absl::OkStatus();
+    FF_RETURN_IF_ERROR(objects.RestoreOldIndexes());
+    FF_RETURN_IF_ERROR(StageOldIndexes(files.output().url(), files.output().object_id(),
+                                       files.index().destination().name(), access));
+  }
 }
 
 absl::Status FileStager::PublishFiles(const StorageAccess& access) const {

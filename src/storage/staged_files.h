@@ -38,7 +38,7 @@ class FileStager {
                           const StorageAccess& access);
 
   // Must directly precede the output's commit. DiscardStagedFiles reverts it.
-  absl::Status InvalidateOldIndexes(const StorageAccess& access) const;
+  absl::Status InvalidateOldIndexes(const StorageAccess& access);
   // Like PublishStagedFiles and DiscardStagedFiles, but these write a lost part again.
   absl::Status PublishFiles(const StorageAccess& access) const;
   absl::Status DiscardFiles(const StorageAccess& access) const;
@@ -52,12 +52,16 @@ class FileStager {
   absl::Status StageUpload(const std::string& url, const std::string& content,
                            const UploadSelector& select_upload, const StorageAccess& access);
   absl::Status StageOldIndex(const std::string& url, bool is_readable, const StorageAccess& access);
+  // `url` and `object_id` are those of the output. Replaces the entries of an earlier call.
+  absl::Status StageOldIndexes(const std::string& url, const std::string& object_id,
+                               const std::string& index_url, const StorageAccess& access);
   std::map<std::string, std::string> GetContents() const;
 
   const Observer on_change_;
   mutable absl::Mutex mutex_;
   proto::StagedFiles files_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, std::string> contents_ ABSL_GUARDED_BY(mutex_);  // By object ID.
+  std::map<std::string, std::string> contents_ ABSL_GUARDED_BY(mutex_);         // By object ID.
+  std::map<std::string, std::string> old_index_etags_ ABSL_GUARDED_BY(mutex_);  // By URL.
 };
 
 // These can be repeated, also concurrently. The first requires that the output is published, and

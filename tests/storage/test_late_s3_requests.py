@@ -4,6 +4,7 @@ import contextlib
 import copy
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from storage.fault_proxy import create_s3_error, run_fault_proxy
@@ -27,14 +28,14 @@ def job(server):
         yield PublicationJob(server, proxy)
 
 
-def run_later_job(job, *options):
+def run_later_job(job, *options, endpoint_url=None):
     """Replaces the output of `job`, without its proxy. Returns the bucket's objects."""
     input_url = f"{job.server.create_bucket()}/in.fa"
     job.server.write_object(input_url, b">read7\n%s\n" % (b"C" * READ_LENGTH))
     job.pool.run_command(
         *("map", "--clones=1", "--fork-timeout-ms=60000", *options, f"--input={input_url}"),
         *(f"--output={job.bucket_url}/{BAM}", "--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
-        env=job.pool.environment | format_s3_variables(job.server.endpoint_url),
+        env=job.pool.environment | format_s3_variables(endpoint_url or job.server.endpoint_url),
     )
     return job.read_objects()
 
@@ -121,9 +122,41 @@ def test_failed_job_restores_no_index_beside_a_later_output(job, step):
     with delay_step(job, STEPS[step]) as process:
         objects = run_later_job(job, "--sort")
     assert process.returncode == 1 and job.count_uploads() == 0
-    if step == "invalidate_first_index":
-        del objects[BAI]  # The placeholder has replaced it.
     assert job.read_objects() | {REPORT: b""} == objects | {REPORT: b""}
+
+
+def test_unsorted_job_spares_the_index_of_a_concurrent_job(job):
+    is_deleting, has_index, is_deleted = (threading.Event() for _ in range(3))
+
+    def delay_deletion(request):
+        if request.get_phase() != "delete" or f"/{BAI}?" not in request.path:
+            return proxy.forward_request(request)
+        is_deleting.set()
+        has_index.wait(120)
+        response = proxy.forward_request(request)
+        is_deleted.set()
+        return response
+
+    def commit_before_deletion(request):
+        response = job.proxy.forward_request(request)
+        has_index.set()
+        is_deleted.wait(120)
+        return response
+
+    job.intercept_step(STEPS["commit_index"], commit_before_deletion)
+    with run_fault_proxy(job.server.network) as proxy, ThreadPoolExecutor() as executor:
+        proxy.handle_request = delay_deletion
+        with delay_step(job, STEPS["commit_output"]) as process:
+            other_job = executor.submit(run_later_job, job, endpoint_url=proxy.endpoint_url)
+            assert is_deleting.wait(120)
+        other_job.result()
+    objects = job.read_objects()
+    assert process.returncode == 0 and is_published(objects) and job.count_uploads() == 0
+
+
+def test_upload_that_another_job_has_aborted_is_repeated(job):
+    job.intercept_step(STEPS["write_index"], lambda _: create_s3_error(404, "NoSuchUpload"))
+    assert job.start_map().wait(120) == 0 and is_published(job.read_objects())
 
 
 def test_server_can_refuse_conditions_and_presigned_requests(job):

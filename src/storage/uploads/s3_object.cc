@@ -68,9 +68,8 @@ absl::StatusOr<bool> DeleteS3ObjectIf(const std::string& url, const S3ObjectPred
     FF_ASSIGN_OR_RETURN(const bool is_deletable, may_delete(object));
     if (!is_deletable) return false;
     FF_ASSIGN_OR_RETURN(HttpRequest request, MakeS3Request("DELETE", url, access.credentials));
-    // Without an endpoint, the server is AWS, which honours If-Match.
     if (request_count < kMaxPresignedDeletionCount && object.server_time.has_value() &&
-        !access.credentials.endpoint_url().empty() && !access.credentials.access_key_id().empty()) {
+        MayIgnoreDeletionCondition(access) && !access.credentials.access_key_id().empty()) {
       PresignS3Request(request, access.credentials, *object.server_time, kDeletionLifetime);
     }
     const absl::Status status = SendDeletion(request, object.etag, access);

@@ -32,6 +32,11 @@ using S3ObjectPredicate = std::function<absl::StatusOr<bool>(const S3ObjectInfo&
 // inspection, by the server's clock.
 inline constexpr Duration kDeletionLifetime = 3s;
 
+// Without an endpoint, the server is AWS, which honours If-Match.
+inline bool MayIgnoreDeletionCondition(const StorageAccess& access) {
+  return !access.credentials.endpoint_url().empty();
+}
+
 absl::StatusOr<S3ObjectInfo> InspectS3Object(const std::string& url, const StorageAccess& access);
 
 absl::StatusOr<std::string> ReadS3Object(const std::string& url, const StorageAccess& access);

@@ -42,10 +42,12 @@ absl::Status StagedObjects::DeleteIndexIf(const std::string& url,
   const absl::StatusOr<bool> has_deleted = DeleteS3ObjectIf(url, may_delete, access_);
   FF_RETURN_IF_ERROR(AddContext(has_deleted.status(), "cannot delete the old index " + url));
   // The same request of the previous controller must expire before the job ends.
-  const bool must_wait = *has_deleted && contents_ == nullptr;
-  return !must_wait || SleepUnlessStopped(kDeletionLifetime, access_.stop_token)
-             ? absl::OkStatus()
-             : absl::CancelledError();
+  return *has_deleted && contents_ == nullptr ? WaitForDeletionExpiry() : absl::OkStatus();
+}
+
+absl::Status StagedObjects::WaitForDeletionExpiry() const {
+  return SleepUnlessStopped(kDeletionLifetime, access_.stop_token) ? absl::OkStatus()
+                                                                   : absl::CancelledError();
 }
 
 absl::StatusOr<bool> StagedObjects::IsOutputReplaced() const {
@@ -93,23 +95,68 @@ absl::Status StagedObjects::RemoveConcurrentIndex(const std::string& url) const 
   });
 }
 
-absl::Status StagedObjects::PublishPlaceholders() const {
+absl::StatusOr<bool> StagedObjects::PublishPlaceholders(const ObjectEtags& etags) const {
   for (const OldIndex& index : files_.old_indexes()) {
-    if (index.has_placeholder()) FF_RETURN_IF_ERROR(CompleteUpload(index.placeholder(), ""));
+    if (!index.has_placeholder()) continue;
+    const auto etag = etags.find(index.url());
+    if (etag != etags.end()) {
+      const absl::Status status = CompleteUpload(index.placeholder(), "If-Match: " + etag->second);
+      if (status.ok()) continue;
+      if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) return status;
+      FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(index.url(), access_));
+      if (object.etag != etag->second) return false;
+      // The server has refused a condition that holds, so it does not implement it.
+    }
+    FF_RETURN_IF_ERROR(CompleteUpload(index.placeholder(), ""));
   }
-  return absl::OkStatus();
+  return true;
 }
 
-absl::Status StagedObjects::PublishIndex() const {
-  const auto may_replace = [this](const S3ObjectInfo& /*object*/) -> absl::StatusOr<bool> {
+absl::StatusOr<bool> StagedObjects::ReplaceIndexes() const {
+  bool has_seen_object = false;
+  const auto may_replace = [&](const S3ObjectInfo& object) -> absl::StatusOr<bool> {
+    has_seen_object |= object.state == S3ObjectInfo::kPresent;
     FF_ASSIGN_OR_RETURN(const bool is_replaced, IsOutputReplaced());
     return !is_replaced;
   };
   if (files_.has_index()) FF_RETURN_IF_ERROR(CompleteUploadIf(files_.index(), may_replace));
   for (const OldIndex& index : files_.old_indexes()) FF_RETURN_IF_ERROR(RemoveOldIndex(index));
-  if (!files_.has_output()) return absl::OkStatus();
+  if (!files_.has_output()) return has_seen_object;
   FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + ".bai"));
-  return RemoveConcurrentIndex(files_.output().url() + ".csi");
+  FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + ".csi"));
+  return has_seen_object;
+}
+
+absl::Status StagedObjects::RepairDeletedIndex() const {
+  const std::string& url = files_.index().destination().name();
+  FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(url, access_));
+  if (object.state == S3ObjectInfo::kPresent) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const S3ObjectInfo output, InspectS3Object(files_.output().url(), access_));
+  if (output.object_id != files_.output().object_id()) return absl::OkStatus();
+  const std::string& content = contents_->at(GetObjectId(files_.index()));
+  proto::StagedFiles files;
+  *files.mutable_output() = files_.output();
+  Upload& upload = *files.mutable_index();
+  FF_ASSIGN_OR_RETURN(*upload.mutable_destination(), BeginDestination(url, {}, access_));
+  FF_ASSIGN_OR_RETURN(*upload.mutable_part(),
+                      WritePart(upload.destination(), 0, 0, content, access_));
+  const UploadContents contents = {{GetObjectId(upload), content}};
+  return StagedObjects(files, &contents, access_).ReplaceIndexes().status();
+}
+
+// Another job's deletion of an earlier object at the index's URL can still be in flight.
+absl::Status StagedObjects::PublishIndex() const {
+  if (!files_.has_index() || !MayIgnoreDeletionCondition(access_)) return ReplaceIndexes().status();
+  const bool has_earlier_object =
+      !files_.output().earlier_etag().empty() || !files_.old_indexes().empty();
+  if (contents_ == nullptr) {  // This process could not write the index again.
+    if (has_earlier_object) FF_RETURN_IF_ERROR(WaitForDeletionExpiry());
+    return ReplaceIndexes().status();
+  }
+  FF_ASSIGN_OR_RETURN(const bool has_seen_object, ReplaceIndexes());
+  if (!has_earlier_object && !has_seen_object) return absl::OkStatus();
+  FF_RETURN_IF_ERROR(WaitForDeletionExpiry());
+  return RepairDeletedIndex();
 }
 
 absl::Status StagedObjects::PublishUploads() const {
@@ -148,8 +195,13 @@ absl::Status StagedObjects::RestoreOldIndex(const OldIndex& index) const {
   return AbortDestination(index.backup().destination(), access_);
 }
 
-absl::Status StagedObjects::DiscardObjects() const {
+absl::Status StagedObjects::RestoreOldIndexes() const {
   for (const OldIndex& index : files_.old_indexes()) FF_RETURN_IF_ERROR(RestoreOldIndex(index));
+  return absl::OkStatus();
+}
+
+absl::Status StagedObjects::DiscardObjects() const {
+  FF_RETURN_IF_ERROR(RestoreOldIndexes());
   FF_RETURN_IF_ERROR(AbortDestination(files_.index().destination(), access_));
   for (const Upload& upload : files_.uploads()) {
     FF_RETURN_IF_ERROR(AbortDestination(upload.destination(), access_));

@@ -10,6 +10,7 @@
 namespace flockfork {
 
 using UploadContents = std::map<std::string, std::string>;  // By object ID.
+using ObjectEtags = std::map<std::string, std::string>;     // By URL.
 
 inline const std::string& GetObjectId(const proto::StagedFiles::Upload& upload) {
   return upload.destination().s3_upload().object_id();
@@ -23,7 +24,10 @@ class StagedObjects {
       : files_(files), contents_(contents), access_(access) {}
 
   bool HasOutput() const { return files_.has_output(); }
-  absl::Status PublishPlaceholders() const;
+  // Returns false, and stops, at an old index that no longer has its entry of `etags`.
+  absl::StatusOr<bool> PublishPlaceholders(const ObjectEtags& etags) const;
+  // Reverts PublishPlaceholders, and aborts the uploads of the old indexes.
+  absl::Status RestoreOldIndexes() const;
 
   // These three require that the output is published.
   absl::StatusOr<bool> IsOutputReplaced() const;
@@ -41,6 +45,10 @@ class StagedObjects {
   absl::Status CompleteUpload(const Upload& upload, const std::string& condition) const;
   absl::Status CompleteUploadIf(const Upload& upload, const S3ObjectPredicate& may_replace) const;
   absl::Status DeleteIndexIf(const std::string& url, const S3ObjectPredicate& may_delete) const;
+  absl::Status WaitForDeletionExpiry() const;
+  // Returns whether it has seen an object at the URL of the index.
+  absl::StatusOr<bool> ReplaceIndexes() const;
+  absl::Status RepairDeletedIndex() const;
   // Whether a later job has replaced the output, and may be about to publish its index at `url`. It
   // replaces or deletes whatever this job has left there.
   absl::StatusOr<bool> IsIndexOfLaterJob(const std::string& url) const;
