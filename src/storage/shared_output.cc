@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "output/file_identity.h"
+#include "output/index_publication.h"
 #include "output/output_file.h"
 #include "output/output_path.h"
 #include "storage/shared_path.h"
@@ -126,7 +127,8 @@ class SharedOutput final : public DestinationStorage {
   absl::Status CommitParts(std::span<const proto::PartReceipt> parts,
                            const OutputIndex& index) const override {
     FF_RETURN_IF_ERROR(FenceWriters());
-    FF_RETURN_IF_ERROR(FinishDataFile(parts));
+    FF_ASSIGN_OR_RETURN(const struct statx status, FinishDataFile(parts));
+    const PublishedOutput output{file_.real_path(), status};
     const std::string index_path = GetPath("index") + index.suffix;
     if (!index.suffix.empty() &&
         (!CreateFile(index_path, index.content) || !SynchronizeDirectory(directory_))) {
@@ -142,7 +144,12 @@ class SharedOutput final : public DestinationStorage {
     if (mkdir(backup_directory.c_str(), S_IRWXU) != 0) return MakeWriteError();
     FF_RETURN_IF_ERROR(
         ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths, backup_directory));
-    if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path));
+    if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path, output));
+    // A concurrent job can have published one since ReplaceFile has looked.
+    for (const char* suffix : {".bai", ".csi"}) {
+      if (suffix == index.suffix) continue;
+      FF_RETURN_IF_ERROR(RemoveEarlierIndex(file_.given_path() + suffix, output));
+    }
     RemoveDirectory().IgnoreError();
     return absl::OkStatus();
   }
@@ -164,7 +171,7 @@ class SharedOutput final : public DestinationStorage {
     }
     const bool is_published = !is_unpublished && output.ok() && IsStagedFile(*output);
     if (is_published) {
-      FF_RETURN_IF_ERROR(FinishInterruptedCommit());
+      FF_RETURN_IF_ERROR(FinishInterruptedCommit({file_.real_path(), *output}));
       RemoveDirectory().IgnoreError();
       return true;
     }
@@ -270,10 +277,11 @@ class SharedOutput final : public DestinationStorage {
     return fd;
   }
 
-  absl::Status FinishDataFile(std::span<const proto::PartReceipt> parts) const {
+  absl::StatusOr<struct statx> FinishDataFile(std::span<const proto::PartReceipt> parts) const {
     FF_ASSIGN_OR_RETURN(const UniqueFd fd, OpenDataFile());
     struct statx status {};
-    if (statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) != 0) {
+    if (statx(fd.Get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS | STATX_BTIME,
+              &status) != 0) {
       return MakeWriteError();
     }
     uint64_t size_bytes = 0;
@@ -285,25 +293,29 @@ class SharedOutput final : public DestinationStorage {
     }
     // A file that has changed since the check in CreateFiles is still replaced.
     CopyMetadata(file_.real_path(), fd.Get()).IgnoreError();
-    return fsync(fd.Get()) == 0 ? absl::OkStatus() : MakeWriteError();
+    if (fsync(fd.Get()) != 0) return MakeWriteError();
+    return status;
   }
 
-  absl::Status PublishIndex(const std::filesystem::path& staged_path) const {
+  absl::Status PublishIndex(const std::filesystem::path& staged_path,
+                            const PublishedOutput& output) const {
     const std::string path = file_.given_path() + staged_path.extension().native();
-    if (file_.given_path() == file_.real_path()) return ReplaceFile(staged_path, path, {});
+    if (file_.given_path() == file_.real_path()) return PublishIndexFile(staged_path, path, output);
     // The link can be on another file system. A successor deletes the temporary file after it has
     // deleted the staged one.
     FF_ASSIGN_OR_RETURN(OutputFile index, OutputFile::CreateNew(path));
-    const absl::StatusOr<std::string> content = ReadTextFile(staged_path, SSIZE_MAX);
-    if (!content.ok()) index.Discard();
-    return content.ok() ? index.CommitContent(*content) : content.status();
+    const absl::Cleanup discard_index = [&index] { index.Discard(); };
+    FF_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(staged_path, SSIZE_MAX));
+    FF_RETURN_IF_ERROR(index.Write(content));
+    FF_ASSIGN_OR_RETURN(const PendingRename rename, index.StageCommit());
+    return PublishIndexFile(rename.temporary_path, rename.path, output);
   }
 
-  absl::Status FinishInterruptedCommit() const {
+  absl::Status FinishInterruptedCommit(const PublishedOutput& output) const {
     std::error_code error;
     for (const std::filesystem::path& path : ListEntries(directory_, error)) {
       if (!path.filename().native().starts_with("index.")) continue;
-      const absl::Status status = PublishIndex(path);
+      const absl::Status status = PublishIndex(path, output);
       // Otherwise the controller has published it meanwhile.
       if (!status.ok() && !absl::IsNotFound(ReadCurrentStatus(path).status())) return status;
     }

@@ -1,0 +1,44 @@
+"""Two jobs that commit the same output file."""
+
+import itertools
+import os
+import signal
+import subprocess
+
+import pytest
+from jobs.job_site import list_temporary_files, open_job_site
+
+
+@pytest.fixture(scope="module")
+def site(create_module_pool):
+    with open_job_site(create_module_pool(4)) as job_site:
+        yield job_site
+
+
+@pytest.mark.parametrize(
+    "is_sorted, is_other_sorted", [(True, True), (True, False), (False, True)]
+)
+def test_index_belongs_to_the_later_commit(site, is_sorted, is_other_sorted):
+    """The other job runs while the first is stopped before one of its renames."""
+    for call_index in itertools.count():
+        sample, gate_path = site.create_gated_sample(".bam")
+        other_sample = site.create_sample(".bam")
+        path = other_sample.output_path = sample.output_path
+        sample.is_sorted, other_sample.is_sorted = is_sorted, is_other_sorted
+        process = site.start_map("host0", sample, "--clone-hosts=host1")
+        site.wait_until_running(sample)
+        caller_pid, call = site.stop_at_call(process.pid, gate_path, call_index, f"rename.* {path}")
+        if not call:
+            break
+        site.run_map(other_sample)
+        other_inode = path.stat().st_ino
+        for pid in (caller_pid, process.pid):
+            os.kill(pid, signal.SIGCONT)
+        assert process.wait(120) == 0, process.stderr.read()
+        winner = other_sample if path.stat().st_ino == other_inode else sample
+        index_path = path.with_suffix(".bam.bai")
+        assert index_path.exists() == winner.is_sorted and not list_temporary_files(sample), call
+        if winner.is_sorted:
+            expected_index = subprocess.check_output(["samtools", "index", "-o-", path])
+            assert index_path.read_bytes() == expected_index, call
+    assert process.wait(120) == 0 and call_index > is_sorted
