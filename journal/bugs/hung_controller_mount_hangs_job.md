@@ -14,6 +14,6 @@ succeeds. With an `fsync` of 25 s, each controller was replaced in turn, and the
 The fault test then showed a second hang. A daemon holds its jobs' inputs open, and the child of `posix_spawn` blocks when it closes one on a hung FUSE mount. So a new controller on that host never
 started, and nothing probed for it. The daemon now gives the start 10 s, on a thread of its own, and then moves the job.
 
-**Cost.** A job whose own `fsync` takes over 30 s on such a file system writes its output again, once for each factor of four. One `statfs` for each directory every 2 s. A file system that answers `statfs` but hangs in a write is not noticed.
+**Cost.** A job whose own `fsync` takes over 30 s on such a file system writes its output again, once for each factor of four. One `statfs` for each directory every 2 s.
 
 **Test.** `test_fault_of_one_host_only_delays_jobs` with `hung_mount` and `no_storage`, `test_controller_stays_while_the_file_server_hangs`, `test_controller_stays_through_a_short_stall_of_its_mount`, `JobRulesTest.JobWhoseOwnWritesStallEachHostGetsTheTimeForThem`.

@@ -6,7 +6,17 @@ Found by a tester (a model), area `core`.
 
 **Cause.** A slow task is repeated only on another clone, and `--clones 1` allows none.
 
-**Open.** No fix was built. A further clone for an overdue task would exceed `--clones` in every job with long tasks. A worker that leaves its host when a task blocks in the kernel
-would also do so while a served file's host or the file server itself is down, which must only delay the job. A fix needs a probe of that mount that succeeds on another host, as for a job's controller.
+**Fix.** The clone's daemon samples its threads every 2 s while it holds tasks. If one stays in state D, or in a wait of FUSE, for five samples without a wakeup, it tells the queue.
+If that clone is the queue's only worker, the fork may grow by one, and the ordinary rules repeat the overdue tasks there. The first output of another clone proves that the file server works, and dismisses the stalled one.
 
-**Test.** `tests/known_bugs/jobs/hung_mount_hangs_job_with_one_clone.sh`, an expected failure.
+| Rejected | Reason |
+|---|---|
+| A further clone for any overdue task | It would exceed `--clones` in every job with long tasks |
+| The worker leaves its host | It would do so while the file server hangs for all. Its restarts can then time out, which fails a job that must only be delayed |
+| The worker probes its mounts with `statfs` | A probe of an unrelated FUSE mount can block uninterruptibly, and it misses a mount that hangs only in writes |
+
+**Cost.** A thread for each elastic clone, a frame type and two fields between daemons. While the file server or a served file's host is down, a job with one clone holds two hosts.
+
+**Limits.** The only two or more clones of a job that all have a hung mount still wait. So does Python's `map`, which repeats no run on a live host.
+
+**Test.** `test_only_clone_is_replaced_if_its_mount_hangs`, `GrowthTest.ExceedsItsMaximumByTheSuccessorOfAStalledClone`.

@@ -310,6 +310,11 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
       header.slot_count > 0 ? TimePoint::max() : std::min(inactive_since, Clock::now());
   if (header.type == FrameType::kResume)
     scheduler_.ResumeRun(worker_id, header.task_id, Clock::now());
+  // With several workers, the others repeat the runs of a stalled one.
+  if (header.type == FrameType::kStall && workers_.size() == 1 && CanReplaceWorkers()) {
+    stalled_clone_id_ = workers_.at(worker_id).hello.clone_id;
+    needs_successor_ = true;
+  }
   if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) return;
 
   std::optional<TaskScheduler::FinalRun> run;
@@ -327,7 +332,27 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
     run = scheduler_.CompleteRun(worker_id, header.task_id, std::chrono::microseconds(header.value),
                                  payload->GetSize(), Clock::now());
   }
-  if (run) FinishTask(worker_id, header, *run, std::move(payload));
+  if (!run) return;
+  FinishTask(worker_id, header, *run, std::move(payload));
+  if (header.type == FrameType::kOutput) DismissStalledClone(workers_.at(worker_id).hello.clone_id);
+}
+
+bool TaskQueue::CanReplaceWorkers() const {
+  return can_replace_clones_ && fork_ids_.size() == 1 && !HasSingleRuns() &&
+         (flags_ & FF_TASK_QUEUE_KEEP_IDLE_CLONES) == 0;
+}
+
+// Only another clone's output shows that the file server itself does not hang. The ID outlasts the
+// stall, because the successor may already be starting.
+void TaskQueue::DismissStalledClone(uint32_t clone_id) {
+  needs_successor_ = false;
+  if (stalled_clone_id_.value_or(clone_id) == clone_id || !CanReplaceWorkers()) return;
+  const auto stalled = std::ranges::find_if(workers_, [id = *stalled_clone_id_](const auto& entry) {
+    return entry.second.hello.clone_id == id;
+  });
+  if (stalled == workers_.end() || HasSeveralStreams(stalled->second.hello)) return;
+  dismissed_clone_ids_.insert(*std::exchange(stalled_clone_id_, std::nullopt));
+  DismissWorker(stalled->first, /*has_succeeded=*/true);
 }
 
 void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,
@@ -404,12 +429,14 @@ proto::TaskDemand TaskQueue::ReadDemand(const proto::ReadTaskDemandRequest& requ
   const bool may_dismiss =
       request.is_pool_contended() && std::ranges::all_of(workers_, is_of_this_fork);
   contention_expiry_time_ = may_dismiss ? now + kContentionLifetime : TimePoint();
+  can_replace_clones_ = request.can_replace_clones();
   UpdateWorkers();
   proto::TaskDemand demand;
   demand.set_has_ended(!end_reason_.ok() || (AreOutputsConfirmed() && !retains_workers_));
   demand.set_useful_clone_count(scheduler_.CountUsefulWorkers(
       GetLimitedBacklog(), !scheduler_.IsClosed() && IsInputFull(), now));
   demand.set_dismissed_clone_count(dismissed_clone_ids_.size());
+  demand.set_has_stalled_clone(needs_successor_);
   demand.set_may_have_idle_clones(scheduler_.MayHaveIdleWorkers());
   return demand;
 }

@@ -95,6 +95,9 @@ class TaskQueue : private TaskScheduler::Listener {
                   std::shared_ptr<const Payload> payload) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint UpdateWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DismissWorker(WorkerId worker_id, bool has_succeeded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool CanReplaceWorkers() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  // `clone_id` has finished a task.
+  void DismissStalledClone(uint32_t clone_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SetEndReason(const absl::Status& reason) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -142,6 +145,10 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint isolation_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
+  bool can_replace_clones_ ABSL_GUARDED_BY(mutex_) = false;  // As in ReadTaskDemandRequest.
+  // The clone that has stalled while it was the only worker, until it is dismissed.
+  std::optional<uint32_t> stalled_clone_id_ ABSL_GUARDED_BY(mutex_);
+  bool needs_successor_ ABSL_GUARDED_BY(mutex_) = false;  // No task has finished since its stall.
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
   bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = RequiresConfirmation();
   bool has_announced_last_task_ ABSL_GUARDED_BY(mutex_) = false;

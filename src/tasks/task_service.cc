@@ -6,11 +6,13 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/thread_start.h"
 #include "cluster/container_id.h"
 #include "cluster/guest_error.h"
 #include "cluster/host/release_markers.h"
 #include "protocol/release_marker.h"
 #include "rpc/channel_pool.h"
+#include "tasks/stall_monitor.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
 #include "tasks/timeline/timeline_recorder.h"
@@ -295,7 +297,14 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
         current_attempt->GetProcess().WaitForNamespaceExit(Clock::now() + kRunExitTimeout);
       }
     };
+    std::jthread stall_monitor;
+    if (is_elastic) {
+      TryStartThread([&] {
+        stall_monitor = std::jthread(MonitorStalls, weak_attempt, weak_worker);
+      }).IgnoreError();
+    }
     std::exchange(worker, nullptr)->ServeQueue(source.host(), revision, {on_partition, kill_run});
+    stall_monitor.request_stop();
     if (source.queue_id() == 0) return;
     const auto holds_tasks = [&] {
       const std::shared_ptr<TaskWorker> current_worker = weak_worker.lock();

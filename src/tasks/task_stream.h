@@ -21,6 +21,7 @@ enum class FrameType : uint32_t {
   kResume = 2,   // The clone holds task_id from an earlier connection.
   kOutput = 3,   // value is the execution time in microseconds. Payload: the output.
   kFailure = 4,  // value is a RunFailure. Payload: the reason.
+  kStall = 9,    // A thread of the clone is blocked in a file system.
 
   // From the queue.
   kTask = 5,  // value has the bits below. Payload: the input.

@@ -39,6 +39,11 @@ class TaskWorker : private TaskStream::Handler {
     return !held_tasks_.empty();
   }
 
+  void ReportStall() {
+    const absl::MutexLock lock(&mutex_);
+    SendFrame({FrameType::kStall});
+  }
+
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
   absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit);
   // Returns the destination for the argument of CompleteTask.

@@ -22,7 +22,9 @@ class VolumeSite:
         self.volume = volume
         self.samples: dict[str, Sample] = {}  # By job ID.
 
-    def submit_job(self, host: str, sample: Sample, is_compressed: bool = False) -> str:
+    def submit_job(
+        self, host: str, sample: Sample, *options: str, is_compressed: bool = False
+    ) -> str:
         """Moves the files of `sample` to the volume."""
         content = sample.input_path.read_bytes()
         if is_compressed:  # The controller decodes it to its own disk.
@@ -30,7 +32,7 @@ class VolumeSite:
         for name in ("input_path", "output_path", "report_path"):
             setattr(sample, name, self.volume.mount_point / getattr(sample, name).name)
         self.volume.get_host_path(sample.input_path, host).write_bytes(content)
-        arguments = self.site.format_map_arguments(sample, "--detach", clone_count=2)
+        arguments = self.site.format_map_arguments(sample, "--detach", *options, clone_count=2)
         arguments.remove("--fork-timeout-ms=60000")  # A fork that times out is repeated.
         socket_variable = f"FLOCKFORK_SOCKET={self.pool.directory}/{host}/guest.sock"
         prefix = [*self.volume.format_prefix(host), "env", "-uFLOCKFORK_POOL", socket_variable]
@@ -134,6 +136,19 @@ def test_fault_of_one_host_only_delays_jobs(site, role, fault):
         site.submit_job(healthy_host, sample, is_compressed=fault == "full_disk")
     remove_gates()
     site.assert_jobs_succeed()
+
+
+def test_controller_leaves_a_mount_that_hangs_only_in_writes(site):
+    site.inject_fault("host3", "missing_mount")
+    site.volume.processes["host3"].kill()
+    site.volume.processes["host3"].wait()
+    site.volume.mount_volume("host3", has_hung_writes=True)
+    site.pool.run_command("drain", "host2", "--no-wait")
+    job_id = site.submit_job("host0", site.site.create_sample(), "--clone-hosts=host2,host3")
+    wait_until(lambda: site.inspect_jobs("controller_host") == ["host3"])
+    site.pool.run_command("drain", "host2", "--cancel")
+    site.assert_jobs_succeed()
+    assert "but answers on" in site.site.run_command("logs", job_id).stdout
 
 
 def test_jobs_wait_for_late_image_hosts_and_mounts_after_a_power_cut(site):

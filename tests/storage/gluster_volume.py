@@ -56,14 +56,18 @@ class GlusterVolume:
         client: list[Translator] = [
             ("protocol/client", transport | {f"remote-{key}": remote[key] for key in remote}),
         ]
+        delay = {"enable": "write", "delay-percentage": 100, "delay-duration": 2_000_000_000}
+        hung_client = client + [("debug/delay-gen", delay), ("performance/io-threads", {})]
+        (self.directory / "hung_writes.vol").write_text(_format_volume_file(hung_client))
         client += [(f"performance/{name}", {}) for name in CLIENT_CACHES]
         (self.directory / "brick.vol").write_text(_format_volume_file(brick))
         (self.directory / "client.vol").write_text(_format_volume_file(client))
         options = self._format_options("brick", "brick")
         self.processes["brick"] = self.network.start_server("/usr/sbin/glusterfsd", *options)
 
-    def mount_volume(self, host: str) -> None:
-        command = ["/usr/sbin/glusterfs", *self._format_options("client", host), self.mount_point]
+    def mount_volume(self, host: str, has_hung_writes: bool = False) -> None:
+        options = self._format_options("hung_writes" if has_hung_writes else "client", host)
+        command = ["/usr/sbin/glusterfs", *options, self.mount_point]
         self.processes[host] = subprocess.Popen([*self.format_prefix(host), *map(str, command)])
         script = 'mountpoint -q "$0" && touch "$0"'
         probe = [*self.format_prefix(host), "sh", "-c", script, str(self.mount_point)]

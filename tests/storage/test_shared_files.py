@@ -4,6 +4,7 @@ import os
 import resource
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -72,6 +73,24 @@ def test_hung_and_missing_mounts_cost_only_their_tasks(volume, data_path):
     volume.processes["host2"].send_signal(signal.SIGSTOP)
     result = run_on_volume(volume, "--clones=3", f"--data-path={data_path}")
     assert_volume_has_output(volume, result)
+
+
+def test_only_clone_is_replaced_if_its_mount_hangs(volume):
+    pool = volume.network.pool
+    volume.processes["host2"].send_signal(signal.SIGSTOP)
+    earlier_forks = pool.read_json("forks")
+    pool.run_command("drain", "host1", "--no-wait")
+    with ThreadPoolExecutor() as executor:
+        try:
+            options = ("--clones=1", "--clone-hosts=host1,host2")
+            result = executor.submit(run_on_volume, volume, *options)
+            wait_until(lambda: any(row["state"] == "running" for row in pool.read_json("jobs")))
+        finally:
+            pool.run_command("drain", "host1", "--cancel")
+    assert_volume_has_output(volume, result.result())
+    (fork,) = pool.read_json("forks")[len(earlier_forks) :]
+    clones = pool.read_json("inspect", fork["fork_id"])["members"]
+    assert [clone["host"] for clone in clones] == ["host2", "host1"]
 
 
 def test_only_auto_runs_on_hosts_without_the_mount(volume):

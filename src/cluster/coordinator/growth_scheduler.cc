@@ -15,6 +15,10 @@ constexpr Duration kWriteTimeout = 3s;
 constexpr Duration kContentionCheckInterval = 1s;
 constexpr Duration kHostCountInterval = 1s;
 
+uint32_t GetMaxCloneCount(const ForkState& state, const proto::TaskDemand& demand) {
+  return state.record.max_clone_count() + (demand.has_stalled_clone() ? 1 : 0);
+}
+
 }  // namespace
 
 void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
@@ -44,7 +48,7 @@ void GrowthScheduler::RequestHosts(uint32_t host_count) {
 // A request that the pool cannot grant even when it is idle would count as contention for ever.
 void GrowthScheduler::UpdateUsableHostCount(const ForkState& state, TimePoint now) {
   const uint32_t target_count =
-      std::min(demand_.useful_clone_count(), state.record.max_clone_count());
+      std::min(demand_.useful_clone_count(), GetMaxCloneCount(state, demand_));
   if (now < next_host_count_time_ ||
       state.CountClones(proto::MemberRecord::RUNNING) >= target_count) {
     return;
@@ -71,7 +75,7 @@ uint32_t GrowthScheduler::CountMissingClones(const ForkState& state) const {
   const proto::ForkRecord& record = state.record;
   const auto running_count = static_cast<int64_t>(state.CountClones(proto::MemberRecord::RUNNING));
   if (record.is_killed() || demand_.has_ended() || running_count == 0) return 0;
-  const int64_t max_count = state.record.max_clone_count();
+  const int64_t max_count = GetMaxCloneCount(state, demand_);
   const int64_t max_id =
       std::min<int64_t>(max_count + demand_.dismissed_clone_count(), kMaxElasticCloneId);
   const int64_t useful_count =
@@ -87,6 +91,7 @@ void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
       state.record.clone_hosts_size() + state.record.max_clone_count() <= kMaxElasticCloneId;
   proto::ReadTaskDemandRequest request;
   request.set_is_pool_contended(is_pool_contended_ && can_replace_clones);
+  request.set_can_replace_clones(can_replace_clones);
   next_read_time_ = TimePoint::max();
   io_.ReadTaskDemand(std::move(request), now + kDemandTimeout,
                      [this, now](const proto::TaskDemand& demand, TimePoint) {

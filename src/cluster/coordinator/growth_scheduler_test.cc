@@ -166,6 +166,14 @@ TEST_F(GrowthTest, ReplacesOnlyDismissedClones) {
   EXPECT_EQ(io_.requested_host_count, 0);
 }
 
+TEST_F(GrowthTest, ExceedsItsMaximumByTheSuccessorOfAStalledClone) {
+  GrantHosts(2);
+  EXPECT_EQ(io_.requested_host_count, 0);
+  io_.task_demand.set_has_stalled_clone(true);
+  AdvanceTime(10s);
+  EXPECT_EQ(io_.requested_host_count, 1);
+}
+
 TEST_F(GrowthTest, ReadsContentionOnlyWhileClonesMayBeIdle) {
   io_.has_other_waiters = true;
   AdvanceTime(5s);

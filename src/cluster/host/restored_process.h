@@ -71,6 +71,10 @@ class RestoredProcess {
   // Returns once every process of the namespace has exited, or at `deadline`. Thread-safe.
   void WaitForNamespaceExit(TimePoint deadline) const;
 
+  // Returns the processes of the namespace. Thread-safe.
+  std::vector<pid_t> ListProcesses() const {
+    return ListProcessTree(process_->GetNamespace().GetInitPid());
+  }
   // Returns the current usage of the namespace. Thread-safe.
   ProcessUsage MeasureUsage();
   // Returns the highest values of MeasureUsage and of the exit. The kernel discards the CPU time of

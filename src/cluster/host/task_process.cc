@@ -126,6 +126,19 @@ ProcessUsage TaskProcessSet::MeasureUsage() const {
   return usage;
 }
 
+std::vector<pid_t> TaskProcessSet::ListProcesses() const {
+  absl::ReleasableMutexLock lock(&mutex_);
+  const auto processes = processes_;
+  lock.Release();
+  std::vector<pid_t> pids;
+  for (const auto& [key, reference] : processes) {
+    if (const auto process = reference.lock()) {
+      std::ranges::copy(process->GetProcess().ListProcesses(), std::back_inserter(pids));
+    }
+  }
+  return pids;
+}
+
 void TaskProcessSet::KillProcesses() {
   const absl::MutexLock lock(&mutex_);
   is_killed_ = true;

@@ -71,6 +71,8 @@ class TaskProcessSet {
   bool HasNamespace(std::span<const ino_t> inodes) const;
   // Ends them without waiting. CreateProcess fails from now on.
   void KillProcesses();
+  // Returns them with their descendants.
+  std::vector<pid_t> ListProcesses() const;
   // Returns the CPU time of all processes so far. The memory is that of the current ones together,
   // or the peak of a single one if that was higher.
   ProcessUsage MeasureUsage() const;

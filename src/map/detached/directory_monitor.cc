@@ -1,12 +1,15 @@
 #include "map/detached/directory_monitor.h"
 
 #include <sys/vfs.h>
+#include <unistd.h>
 
+#include <array>
 #include <future>
 #include <thread>
 
 #include "client/job_states.h"
 #include "storage/shared_path.h"
+#include "system/blocked_threads.h"
 
 namespace flockfork {
 namespace {
@@ -38,9 +41,21 @@ absl::Status ProbeFileSystem(const std::filesystem::path& directory) {
 
 void StartDirectoryMonitor(std::set<std::filesystem::path> directories, JobRecorder& recorder) {
   std::thread([directories = std::move(directories), &recorder] {
-    while (true) {
+    BlockedThreadSampler sampler;
+    for (bool was_blocked = false;;) {
       std::this_thread::sleep_for(kProbeInterval);
       for (const std::filesystem::path& directory : directories) WaitForAnswer(directory, recorder);
+      // A file system can answer statfs, and hang in reads or writes.
+      const bool is_blocked =
+          sampler.SampleProcesses(std::array{getpid()}) * kProbeInterval > kStallReportSeconds * 1s;
+      if (is_blocked) {
+        recorder.RecordStall(
+            absl::StrFormat("a file system has not answered a call of the controller for %d s",
+                            kStallReportSeconds));
+      } else if (was_blocked) {
+        recorder.RecordStall("");
+      }
+      was_blocked = is_blocked;
     }
   }).detach();
 }

@@ -1,0 +1,39 @@
+#include "system/blocked_threads.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "system/procfs.h"
+
+namespace flockfork {
+namespace {
+
+// FUSE waits interruptibly, and the other file systems in state D.
+bool IsBlockedInFileSystem(pid_t tid, absl::string_view status_text) {
+  if (absl::StartsWith(FindField(status_text, "State"), "D")) return true;
+  const std::string function_name = ReadProcFile(tid, "wchan").value_or("");
+  // A FUSE server waits for its requests in fuse_dev_do_read.
+  return absl::StartsWith(function_name, "request_wait_answer") ||
+         (absl::StrContains(function_name, "fuse_") && !absl::StrContains(function_name, "_dev_"));
+}
+
+}  // namespace
+
+int BlockedThreadSampler::SampleProcesses(std::span<const pid_t> pids) {
+  auto earlier_counts = std::exchange(sample_counts_, {});
+  int max_count = 0;
+  for (const pid_t pid : pids) {
+    for (const pid_t tid : ListProcDirectory(pid, "task").value_or(std::vector<int>())) {
+      const std::string status_text = ReadProcFile(tid, "status").value_or("");
+      if (!IsBlockedInFileSystem(tid, status_text)) continue;
+      const std::pair call(tid, ParseNumber(FindField(status_text, "voluntary_ctxt_switches")));
+      sample_counts_[call] = earlier_counts[call] + 1;
+      max_count = std::max(max_count, sample_counts_[call]);
+    }
+  }
+  return max_count;
+}
+
+}  // namespace flockfork
