@@ -6,6 +6,9 @@ Found by a tester (a model), area `operator`.
 
 **Cause.** Before it forks again, `map` checks that its last fork was not killed or removed. A fork that the backup lacks looks removed.
 
-**Open.** No fix was built. By reading, the absence of a tombstone is no proof: tombstones are trimmed, and a full etcd writes none, so a removed job could then publish. The daemon would have to record the time of the restore.
+**Fix.** The daemon that detects a restore records its time. For a missing fork that is older and has no tombstone, the daemons' error says that the backup can lack it, and `map` forks again.
+The absence of a tombstone alone is no proof: tombstones are trimmed, and a full etcd writes none.
 
-**Test.** `test_attached_job_whose_fork_is_not_in_the_backup_continues`, an expected failure.
+**Cost.** One key, and one more read for a fork that does not exist. A `kill` or `remove` after the backup is forgotten with everything else, if the job's host has not heard of it before the restore.
+
+**Test.** `test_restore_ends_an_attached_job_only_if_its_fork_was_removed`.

@@ -16,6 +16,7 @@
 #include "images/image_session.h"
 #include "images/parent_directory.h"
 #include "job_service/history/job_history.h"
+#include "job_service/restore_recovery.h"
 #include "results/replica_file.h"
 #include "results/result_removal.h"
 #include "store/fork_catalog.h"
@@ -167,8 +168,11 @@ absl::Status AdminSession::RunOperation() {
 }
 
 absl::StatusOr<ForkState> AdminSession::ReadFork() {
-  FF_ASSIGN_OR_RETURN(ForkState state, store_.ReadFork(request_.fork_id(), GetEtcdDeadline()));
-  FF_RETURN_IF_ERROR(CheckOwner(state.record));
+  absl::StatusOr<ForkState> state = store_.ReadFork(request_.fork_id(), GetEtcdDeadline());
+  if (absl::IsNotFound(state.status()))
+    return ExplainMissingFork(context_.etcd, request_.fork_id());
+  FF_RETURN_IF_ERROR(state.status());
+  FF_RETURN_IF_ERROR(CheckOwner(state->record));
   return state;
 }
 

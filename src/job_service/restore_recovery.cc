@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "client/forgotten_fork.h"
 #include "etcd_member/job_cluster_key.h"
 #include "job_service/records/job_store.h"
 #include "maintenance/host_context.h"
+#include "protocol/fork_id.h"
 #include "results/replica_file.h"
 
 namespace flockfork {
@@ -75,6 +77,11 @@ absl::Status RecoverFromEtcdRestore(EtcdClient& etcd, const DataDirectory& direc
     if (key.mod_revision() != 0 || has_left_cluster) {
       spdlog::warn("etcd has been restored; the jobs that it has as unfinished become unknown");
       FF_RETURN_IF_ERROR(EndRestoredJobs(etcd, key.mod_revision()));
+      FF_RETURN_IF_ERROR(
+          RunOperationIf(etcd, RequireRevision(kJobClusterKey, key.mod_revision()),
+                         MakePut(kRestoreTimeKey, absl::StrCat(GetUnixMicroseconds())),
+                         GetEtcdDeadline())
+              .status());
     }
     FF_RETURN_IF_ERROR(RunOperationIf(etcd, RequireRevision(kJobClusterKey, key.mod_revision()),
                                       MakePut(kJobClusterKey, absl::StrCat(cluster_id)),
@@ -87,6 +94,23 @@ absl::Status RecoverFromEtcdRestore(EtcdClient& etcd, const DataDirectory& direc
   if (status.ok()) status = directory.WriteClusterId(cluster_id);
   if (!status.ok()) spdlog::warn("cannot record etcd's cluster ID: {}", status.ToString());
   return absl::OkStatus();
+}
+
+absl::Status ExplainMissingFork(EtcdClient& etcd, const std::string& fork_id) {
+  FF_RETURN_IF_ERROR(ValidateForkId(fork_id));
+  FF_ASSIGN_OR_RETURN(const auto responses,
+                      RunOperations(etcd,
+                                    {MakeRead(MakeKeyRead(kRestoreTimeKey)),
+                                     MakeRead(MakeKeyRead(kTombstonePrefix + fork_id))},
+                                    GetEtcdDeadline()));
+  const auto& time_entries = responses[0].range().entries();
+  int64_t restore_unix_us = 0;
+  const bool is_forgotten = !time_entries.empty() && responses[1].range().entries().empty() &&
+                            absl::SimpleAtoi(time_entries[0].value(), &restore_unix_us) &&
+                            ParseCallUnixMicroseconds(fork_id) < restore_unix_us;
+  const absl::Status error = MakeForkNotFoundError(fork_id);
+  if (!is_forgotten) return error;
+  return absl::NotFoundError(absl::StrCat(error.message(), ", or ", kForgottenForkText));
 }
 
 void NoteEtcdRollback(const DataDirectory& directory) {

@@ -12,6 +12,9 @@ namespace flockfork {
 //   files. They may have succeeded or been killed since, and later jobs may have the same output.
 absl::Status RecoverFromEtcdRestore(EtcdClient& etcd, const DataDirectory& directory);
 
+// Returns the error for a fork that has no record. See client/forgotten_fork.h.
+absl::Status ExplainMissingFork(EtcdClient& etcd, const std::string& fork_id);
+
 // For a daemon that has seen etcd lose writes, which need not change the cluster ID. Its next run
 // then confirms the replicas too.
 void NoteEtcdRollback(const DataDirectory& directory);

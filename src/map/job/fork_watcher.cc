@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/forgotten_fork.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
@@ -52,6 +53,7 @@ void WatchForkRecord(const AdminClient& client, const std::string& fork_id, JobS
   while (true) {
     const absl::Status status = client.WaitForFork(fork_id, TimePoint::max(), record_fork).status();
     if (status.ok() || state.ReadValue(&JobProgress::fork_id) != fork_id) return;
+    if (IsForgottenForkError(status)) return;  // The restore has ended its queue too.
     if (!absl::IsUnavailable(status)) return report_status(status);
     std::this_thread::sleep_for(kRetryInterval);
   }
