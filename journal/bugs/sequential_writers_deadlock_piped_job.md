@@ -6,6 +6,9 @@ Found by a tester (a model), in a review of [the fix for piped jobs](piped_jobs_
 
 **Cause.** The reader forks after the first writer's bytes, and keeps its idle last clone. `PipelineGuard` acts only before the fork and while that is queued.
 
-**Open.** No fix has been attempted. The reader would have to end its fork while it has no input, and fork again later.
+**Fix.** Every 3 s, a reader without an unfinished task and with an empty pipe looks for another job of its user that writes to a stream and whose fork is queued. It then closes its queue, which ends its fork.
+Its next task, or the end of its input, forks again. While that fork waits, the pipe is spooled as before.
 
-**Test.** `tests/known_bugs/jobs/sequential_writers_deadlock_piped_job.sh`, an expected failure.
+**Cost.** A fork for each such writer. The released fork is listed as failed. An unrelated job that writes to a stream has the same effect, and gets a host that was idle.
+
+**Test.** `test_piped_job_gives_its_host_to_a_later_writer`.

@@ -21,5 +21,8 @@ stream, and fail rather than mix two runs: `sort_fails_after_host_loss_with_rand
 **Third fix.** That script is fixed. The temporary file is also used if the split check has seen records vary between equal
 runs, or was skipped for an unknown program. If its disk becomes full, the job streams the rest, so that no job needs more
 space than before. Test: `test_stream_of_unknown_random_program_survives_loss_of_a_host`, seen to fail on the old code.
-Randomness that the sample does not show remains: `sort_fails_after_host_loss_with_late_randomness`. Covering it would cost
-every unknown program the overlap with its reader.
+Randomness that the sample does not show remained.
+
+**Fourth fix.** No sample proves that a program is deterministic, so the temporary file is used for every command that no profile vouches for. That costs those
+programs the overlap with their reader, and the output's size in `TMPDIR`. Test: `test_stream_survives_loss_of_a_host_if_the_sample_shows_no_variation`.
+The tests that time a fault in the merge by a FIFO now give `awk` a profile, so that their merge still streams.

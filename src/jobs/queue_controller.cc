@@ -10,6 +10,10 @@ void QueueController::StartQueue(TimePoint now) {
 
 TimePoint QueueController::Poll(TimePoint now) {
   if (is_stopped_) return TimePoint::max();
+  if (is_released_ && (is_closed_ || ledger_.HasPendingTask())) {
+    is_released_ = false;
+    StartQueue(now);
+  }
   if (now >= attempt_time_) OpenQueue();
   if (is_attached_ && !is_sending_) SendNextMessage();
   return attempt_time_;
@@ -36,6 +40,14 @@ void QueueController::HandleResult(uint64_t generation, const QueueResult& resul
   StartQueue(now);
 }
 
+void QueueController::ReleaseQueue() {
+  is_attached_ = false;
+  is_released_ = true;
+  released_fork_id_ = fork_id_;
+  ledger_.ResetQueue();
+  io_.DropQueue(/*was_lost=*/false);
+}
+
 void QueueController::OpenQueue() {
   attempt_time_ = TimePoint::max();
   ++generation_;
@@ -55,7 +67,8 @@ void QueueController::CheckPreviousFork() {
   io_.CheckFork(fork_id_, [this](const absl::Status& status, TimePoint now) {
     if (is_stopped_) return;
     if (absl::IsUnavailable(status)) return RetryAttempt(status, now);
-    if (absl::IsCancelled(status) || absl::IsNotFound(status)) return RecordError(status);
+    const bool is_removed = absl::IsNotFound(status) && fork_id_ != released_fork_id_;
+    if (absl::IsCancelled(status) || is_removed) return RecordError(status);
     ForkProgram();
   });
 }

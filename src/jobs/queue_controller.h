@@ -29,6 +29,12 @@ class QueueController {
   uint64_t AddTask(bool is_urgent) { return ledger_.AddTask(is_urgent); }
   void CloseTasks() { is_closed_ = true; }
 
+  bool IsIdle() const {
+    return is_attached_ && !is_stopped_ && !is_closed_ && !is_sending_ && !ledger_.HasPendingTask();
+  }
+  // Requires IsIdle. Gives up the queue and its fork until the next task, or the end of the tasks.
+  void ReleaseQueue();
+
   // Identifies the queue from which outputs can be received, if there is one.
   std::optional<uint64_t> GetGeneration() const;
   // Returns the ID of the task that has `queue_index` in the queue `generation`, or std::nullopt if
@@ -69,6 +75,8 @@ class QueueController {
   bool has_started_ = false;  // The first fork has been attached.
   bool is_stopped_ = false;
   bool is_closed_ = false;
+  bool is_released_ = false;      // No attempt has started since ReleaseQueue.
+  std::string released_fork_id_;  // It has ended, so its removal does not concern the job.
 
   // The attempts since the start or the last loss.
   TimePoint attempt_time_ = TimePoint::max();  // Of the next one.

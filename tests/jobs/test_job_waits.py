@@ -236,3 +236,23 @@ def test_job_whose_server_never_returns_fails_and_names_it(site):
             site.pool.delete_input_rules(SERVER_NODE)
     assert "connect" in failure and server.network.address in failure
     assert "job_retry_timeout_seconds" in failure
+
+
+def test_piped_job_gives_its_host_to_a_later_writer(create_pool, tmp_path):
+    pool = create_pool(2, settings={"max_clone_count": 1})
+    text = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(2000))
+    (tmp_path / "reads").write_text(text)
+    read_fd, write_fd = os.pipe()
+
+    def start_copy(*names, **streams):
+        options = ("--clones=1", "--fork-timeout-ms=60000", *names, "--", "sed", "-n", "p", "{}")
+        return pool.start_command("map", *options, cwd=tmp_path, **streams)
+
+    with open(read_fd) as read_end, open(write_fd, "w") as write_end:
+        reader = start_copy("--input=-", "--output=copy", stdin=read_end)
+        write_end.write(text)
+        write_end.flush()
+        wait_until(lambda: [row["state"] for row in pool.read_json("jobs")] == ["running"])
+        writer = start_copy("--input=reads", "--output=-", stdout=write_end)
+    assert (writer.wait(90), reader.wait(90)) == (0, 0)
+    assert (tmp_path / "copy").read_text() == 2 * text

@@ -87,8 +87,15 @@ def assert_equals_samtools(job, regions=REGIONS, index_format="bai"):
     assert not list((job.directory / "temporary").iterdir())
 
 
-def sort_with_fault_in_merge(pool, job, inject_fault, *options):
-    """Calls `inject_fault` while the first ranges wait in a FIFO, and returns the process."""
+def sort_with_fault_in_merge(pool, job, inject_fault, *options, is_vouched=True):
+    """Calls `inject_fault` while the first ranges wait in a FIFO, and returns the process.
+
+    Unless a profile vouches for the command, the merge has finished by then.
+    """
+    if is_vouched:
+        profile = '[awk]\nprocess = "*awk"\noptions = ["-v *"]\nvouched_commands = ["* {1}"]'
+        (job.directory / "vouched.toml").write_text(profile)
+        options += ("--profile=vouched.toml",)
     fifo_path = job.directory / "out.bam"
     os.mkfifo(fifo_path)
     with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as fifo:
@@ -218,17 +225,21 @@ def test_runs_of_restarted_clone_are_recomputed(create_pool, tmp_path):
     assert_equals_samtools(job)
 
 
-def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
-    pool = create_pool(CLONE_COUNT + 1)
-    job = create_job(tmp_path, padding_bytes=2048)
+def sort_with_changed_alignments_after_loss(pool, job, is_vouched):
     rule = 'NR == 1 { shift = !system("test -e shift") } $4 > 0 { $4 += shift }'
     job.command[-2] = rule + ALIGNER_SCRIPT
 
-    def change_alignments_and_kill_host():
-        (tmp_path / "shift").write_text("1\n")
+    def inject_fault():
+        (job.directory / "shift").write_text("1\n")
         pool.inject_fault("host2", "kill")
 
-    process = sort_with_fault_in_merge(pool, job, change_alignments_and_kill_host)
+    return sort_with_fault_in_merge(pool, job, inject_fault, is_vouched=is_vouched)
+
+
+def test_different_alignments_after_loss_fail_the_job(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    process = sort_with_changed_alignments_after_loss(pool, job, is_vouched=True)
     assert "differently when it ran again" in wait_for_exit(process, expected_status=1)
     assert not list(tmp_path.glob("out.bam.*"))
 
@@ -244,7 +255,8 @@ def test_stream_of_random_aligner_survives_loss_of_a_host(create_pool, tmp_path)
         pool.inject_fault("host2", "kill")
 
     options = ("--profile=awk.toml", "--allow-split-dependence")
-    wait_for_exit(sort_with_fault_in_merge(pool, job, forbid_further_runs_and_kill_host, *options))
+    inject_fault = forbid_further_runs_and_kill_host
+    wait_for_exit(sort_with_fault_in_merge(pool, job, inject_fault, *options, is_vouched=False))
     (tmp_path / "lost").unlink()
     assert_equals_samtools(job)
 
@@ -260,9 +272,17 @@ def test_stream_of_unknown_random_program_survives_loss_of_a_host(create_pool, t
     def kill_host():
         pool.inject_fault("host2", "kill")
 
-    wait_for_exit(sort_with_fault_in_merge(pool, job, kill_host, *options))
+    wait_for_exit(sort_with_fault_in_merge(pool, job, kill_host, *options, is_vouched=False))
     names = [line.split()[0] for line in run_samtools("view", job.output_path).splitlines()]
     assert len(names) == len(set(names)) == len(job.mates[0])
+
+
+def test_stream_survives_loss_of_a_host_if_the_sample_shows_no_variation(create_pool, tmp_path):
+    pool = create_pool(CLONE_COUNT + 1)
+    job = create_job(tmp_path, padding_bytes=2048)
+    wait_for_exit(sort_with_changed_alignments_after_loss(pool, job, is_vouched=False))
+    (tmp_path / "shift").unlink()
+    assert_equals_samtools(job)
 
 
 def open_run_file(pool, read_name="read0-"):

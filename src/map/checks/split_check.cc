@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "genomics/reads/sam_header_line.h"
 #include "map/checks/output_comparison.h"
 
 namespace flockfork {
@@ -129,8 +128,7 @@ absl::Status CheckOrder(const CheckedProgram& program, size_t input_count,
 }
 
 // Returns false if the outputs agree only because the program wrote nothing for the records.
-absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram& program,
-                                 SplitCheckResult& result) {
+absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram& program) {
   // A known dependence is harmless only if the very tasks of the job do not show it.
   const bool is_exact = !program.known_dependence.empty();
   std::vector<InputTexts> parts = is_exact ? sample.job_parts : sample.tasks;
@@ -156,9 +154,6 @@ absl::StatusOr<bool> CheckSample(const InputSample& sample, const CheckedProgram
   if (outputs->whole == outputs->split) return outputs->IsInformative(comparator);
   const std::string exact_difference = DescribeFirstDifference(comparator, *outputs);
   FF_ASSIGN_OR_RETURN(MergedOutputs repeated_outputs, run_parts());
-  result.has_varying_records = std::ranges::any_of(
-      comparator.ListUnmatchedLines(outputs->split, repeated_outputs.split),
-      [](const OutputLine& line) { return !StartsWithSamHeaderLine(line.text); });
   if (!comparator.IgnoreVaryingFields(outputs->whole, repeated_outputs.whole,
                                       outputs->second_task) ||
       !comparator.IgnoreVaryingFields(outputs->split, repeated_outputs.split,
@@ -223,7 +218,7 @@ absl::StatusOr<SplitCheckResult> CheckSplitIndependence(const SampleReader& read
       return absl::FailedPreconditionError(
           absl::StrFormat("%s, or pass --allow-split-dependence", program.known_dependence));
     }
-    is_conclusive = CheckSample(*sample, program, result);
+    is_conclusive = CheckSample(*sample, program);
     first_task = sample->tasks[0];
     // A filter that selects no record of a small sample shows nothing, or fails as grep does.
     const bool needs_larger_sample =

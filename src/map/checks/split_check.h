@@ -44,7 +44,6 @@ using SampleReader = std::function<absl::StatusOr<std::optional<InputSample>>(si
 // What the sample has shown about a program that passes.
 struct SplitCheckResult {
   bool relates_equal_names = false;  // Its output depends on the cuts if the input repeats a name.
-  bool has_varying_records = false;  // Between two runs on the same input.
 };
 
 // Runs a sample whole and in parts. Fails, with the first difference, if the outputs differ in more

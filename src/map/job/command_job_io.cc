@@ -107,6 +107,7 @@ absl::Status CommandJobIo::ConfigureTasks() {
   if (!options_.is_sorted) FF_RETURN_IF_ERROR(pipeline_guard_.WaitForFirstBytes());
   if (pipeline_guard_.HasPipes()) {
     std::thread(&PipelineGuard::SpoolWhileQueued, &pipeline_guard_).detach();
+    std::thread([this] { pipeline_guard_.ReleaseForkWhileStarved(queue_); }).detach();
   }
   queue_.SetProgram(*parent_, program_.batch_base_count());
   output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
@@ -149,8 +150,8 @@ absl::Status CommandJobIo::RunSamples() {
 
 absl::Status CommandJobIo::SubmitTasks() {
   // A stream cannot start over if a repeated task aligns its reads differently.
-  const bool may_vary = program_.is_nondeterministic() || split_check_.has_varying_records ||
-                        (options_.allow_split_dependence && !program_.is_split_safe());
+  // No sample proves that a program is deterministic.
+  const bool may_vary = program_.is_nondeterministic() || !program_.is_split_safe();
   if (options_.is_sorted && may_vary && output_->GetStream() != nullptr) {
     FF_RETURN_IF_ERROR(output_->GetStream()->StartSpool());
   }

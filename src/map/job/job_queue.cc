@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/spool_file.h"
+#include "client/forgotten_fork.h"
 #include "genomics/lanes/lane_paths.h"
 #include "guest/malloc_ptr.h"
 #include "map/job/fork_watcher.h"
@@ -119,6 +120,7 @@ void JobQueue::DropQueue(bool was_lost) {
 void JobQueue::CheckFork(const std::string& fork_id, JobCallback<absl::Status> on_finish) {
   driver_.RunOnWorker(std::move(on_finish), [this, fork_id] {
     const auto fork = client_.InspectFork(fork_id);
+    if (IsForgottenForkError(fork.status())) return absl::OkStatus();
     return fork.ok() && IsKilledByRequest(fork->record())
                ? absl::CancelledError("the fork was killed")
                : fork.status();
@@ -230,6 +232,18 @@ void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallbac
   });
 }
 
+void JobQueue::ReleaseIdleFork() {
+  Handle handle;
+  driver_.HandleEvent([&](JobController& controller) {
+    QueueController& queue = controller.GetQueue();
+    if (!queue.IsIdle()) return;
+    handle = handle_;
+    released_generation_ = queue.GetGeneration().value_or(0);
+    queue.ReleaseQueue();
+  });
+  if (handle != nullptr) ff_close_tasks(handle.get());  // ReceiveTasks then drops its reference.
+}
+
 absl::Status JobQueue::CloseTasks() {
   driver_.HandleEvent([](JobController& controller) { controller.GetQueue().CloseTasks(); });
   return WaitForCondition([this] { return has_received_end_; });
@@ -283,6 +297,10 @@ absl::Status JobQueue::ReceiveTasks() {
     const int result =
         ff_receive_task_run(handle.get(), &output, &capacity_bytes, &task.run, /*timeout_ms=*/-1);
     const guest::MallocPtr<char> buffer(static_cast<char*>(output.data));
+    const auto is_released = [&](const QueueController& /*queue*/) {
+      return generation <= released_generation_;
+    };
+    if (result <= 0 && driver_.ReadQueue(is_released)) continue;
     if (result == 0) break;
     if (result < 0) FF_RETURN_IF_ERROR(error);
     if (result < 0) task.failure = absl::AbortedError(ff_get_last_error());

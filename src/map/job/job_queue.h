@@ -58,6 +58,9 @@ class JobQueue final : public QueueIo {
   // still finishes after the job has failed.
   void SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallback on_finish,
                   std::string_view content_key = {});
+  bool IsIdle() const { return driver_.ReadQueue(&QueueController::IsIdle); }
+  // Ends the fork if no task is unfinished. The next task forks again.
+  void ReleaseIdleFork();
   // Waits for all tasks.
   absl::Status CloseTasks();
 
@@ -124,6 +127,7 @@ class JobQueue final : public QueueIo {
   std::map<uint64_t, PendingTask> pending_tasks_;
   proto::JobSettings settings_;
   std::map<std::string, RecoveredResult> recovered_results_;
+  uint64_t released_generation_ = 0;
   bool has_received_end_ = false;
 };
 

@@ -12,6 +12,7 @@ namespace {
 // The jobs of a pipeline start together, and each has its record by then.
 constexpr Duration kFirstListingDelay = 1s;
 constexpr Duration kListingInterval = 5s;
+constexpr Duration kStarvationCheckInterval = 3s;
 constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
@@ -27,21 +28,44 @@ void PipelineGuard::AddPipes(const std::vector<LaneFiles>& lanes_by_input) {
   }
 }
 
-bool PipelineGuard::HasOtherStreamWriter() const {
+std::vector<proto::JobSummary> PipelineGuard::ListOtherStreamWriters() const {
   const auto jobs =
       JobClient(client_.GetSocketPaths())
           .ListJobs(1U << proto::JobSummary::QUEUED | 1U << proto::JobSummary::RUNNING);
   const std::string job_id = state_.ReadValue(&JobProgress::job_id);
-  return jobs.ok() && std::ranges::any_of(*jobs, [&job_id](const std::string& bytes) {
-           proto::JobSummary job;
-           if (!job.ParseFromString(bytes) || job.is_detached() || job.job_id() == job_id) {
-             return false;
-           }
-           std::error_code error;
-           return job.output() == "-" || job.output() == "/dev/stdout" ||
-                  job.output().starts_with("/dev/fd/") ||
-                  is_fifo(std::filesystem::path(job.working_directory()) / job.output(), error);
-         });
+  std::vector<proto::JobSummary> writers;
+  for (const std::string& bytes : jobs.value_or(std::vector<std::string>())) {
+    proto::JobSummary job;
+    if (!job.ParseFromString(bytes) || job.is_detached() || job.job_id() == job_id) continue;
+    std::error_code error;
+    if (job.output() == "-" || job.output() == "/dev/stdout" ||
+        job.output().starts_with("/dev/fd/") ||
+        is_fifo(std::filesystem::path(job.working_directory()) / job.output(), error)) {
+      writers.push_back(std::move(job));
+    }
+  }
+  return writers;
+}
+
+bool PipelineGuard::IsWaitingForHosts(const proto::JobSummary& job) const {
+  if (job.fork_id().empty()) return false;
+  const auto fork = client_.InspectFork(job.fork_id());
+  return fork.ok() && fork->record().phase() == proto::ForkRecord::QUEUED;
+}
+
+void PipelineGuard::ReleaseForkWhileStarved(JobQueue& queue) const {
+  const auto is_starved = [&] {
+    return queue.IsIdle() && !std::ranges::all_of(pipes_, &StreamLane::IsReadable);
+  };
+  while (!state_.WaitUntil(&JobProgress::is_final, Clock::now() + kStarvationCheckInterval)
+              .value_or(true)) {
+    if (is_starved() &&
+        std::ranges::any_of(ListOtherStreamWriters(),
+                            std::bind_front(&PipelineGuard::IsWaitingForHosts, this)) &&
+        is_starved()) {
+      queue.ReleaseIdleFork();
+    }
+  }
 }
 
 absl::Status PipelineGuard::WaitForFirstBytes() const {

@@ -2,7 +2,9 @@
 
 #include "client/admin_client.h"
 #include "genomics/lanes/stream_lane.h"
+#include "map/job/job_queue.h"
 #include "map/job/job_state.h"
+#include "proto/job_records.pb.h"
 
 namespace flockfork {
 
@@ -24,10 +26,16 @@ class PipelineGuard {
   // temporary files, so that their writer can finish and release its own.
   void SpoolWhileQueued() const;
 
+  // Runs until the job ends. Ends its fork while that is idle, a pipe is empty, and the fork of a
+  // possible writer waits for hosts.
+  void ReleaseForkWhileStarved(JobQueue& queue) const;
+
   bool HasPipes() const { return !pipes_.empty(); }
 
  private:
-  bool HasOtherStreamWriter() const;
+  std::vector<proto::JobSummary> ListOtherStreamWriters() const;
+  bool HasOtherStreamWriter() const { return !ListOtherStreamWriters().empty(); }
+  bool IsWaitingForHosts(const proto::JobSummary& job) const;
 
   const AdminClient& client_;
   const JobState& state_;
