@@ -174,11 +174,26 @@ def test_submission_waits_for_a_quorum_after_the_index_load(own_site):
     assert sample.output_path.read_text() == sample.input_path.read_text()
 
 
-def test_job_fails_if_its_hosts_require_an_allocation(own_site):
-    with (own_site.pool.directory / "host3/flockforkd.toml").open("a") as settings:
+def require_allocation(pool, host):
+    with (pool.directory / host / "flockforkd.toml").open("a") as settings:
         settings.write("\n[slurm]\nrequire_allocation = true\n")
-    own_site.pool.environment["SLURM_CONF"] = "/nonexistent"
-    own_site.pool.inject_fault("host3", "restart")
+    pool.environment["SLURM_CONF"] = "/nonexistent"
+    pool.inject_fault(host, "restart")
+
+
+def test_job_of_a_lost_submitter_ends_if_all_other_hosts_require_an_allocation(own_site):
+    sample, _ = own_site.create_gated_sample()
+    own_site.start_map("host1", sample)
+    job_id = own_site.wait_until_running(sample)["job_id"]
+    own_site.pool.inject_fault("host1", "kill")
+    for host in ("host0", "host2", "host3"):
+        require_allocation(own_site.pool, host)
+    result = own_site.run_command("wait", job_id, "--timeout=60", check=False)
+    assert result.returncode in (1, 3) and "host1 was lost" in result.stderr
+
+
+def test_job_fails_if_its_hosts_require_an_allocation(own_site):
+    require_allocation(own_site.pool, "host3")
     job_id = own_site.submit_job(own_site.create_sample(), "--clone-hosts=host3")
     assert "require_allocation" in read_failure(own_site, job_id)
 

@@ -212,6 +212,10 @@ class JobScheduler::Pass {
     }
     if (now_ < entry.change_time + GetRetryDelay(record)) return;
     if (record.has_ending_state() && !record.process_credentials().empty()) {
+      // Only the lost submitting host may accept controllers, as the login host of Slurm does.
+      if (!entry.job.IsDetached() && pool_.hosts.empty() && !refusing_hosts_.empty()) {
+        return AddAction(JobAction::kSkipCleanup, entry, /*host_name=*/"");
+      }
       return StartController(entry);
     }
     if (entry.job.IsDetached()) {
@@ -220,6 +224,7 @@ class JobScheduler::Pass {
         return StartController(entry);
       users_[entry.owner_uid].queue.push_back(&entry);
     } else if (!entry.has_abandoned_fork && !record.summary().fork_id().empty()) {
+      if (!record.has_ending_state() && now_ < entry.change_time + kForkAbandonmentDelay) return;
       entry.has_abandoned_fork = true;
       AddAction(JobAction::kAbandonFork, entry, record.controller_host_name());
     } else if (record.has_ending_state() || now_ >= entry.change_time + kSubmitterLossTimeout) {

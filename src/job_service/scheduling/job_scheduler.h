@@ -12,6 +12,9 @@
 
 namespace flockfork {
 
+// An attached job keeps its fork for this long without a controller. A stall of etcd can end the
+// leases of healthy hosts without ending the scheduler's, and those hosts register again.
+inline constexpr Duration kForkAbandonmentDelay = 3s;
 // An attached job has been without its daemon for this long before the pool looks for its `map`.
 inline constexpr Duration kSubmitterLossTimeout = 10s;
 // An action that has changed no record by then is repeated.
@@ -22,7 +25,8 @@ struct JobAction {
     kStartController,
     kAbandonFork,  // Of an attached job whose host is lost. If its `map` lives, it forks again.
     kEndLostJob,
-    kFailJob,  // A detached one that can get no controller.
+    kFailJob,      // A detached one that can get no controller.
+    kSkipCleanup,  // Ends an attached job whose cleanup every live host refuses.
   };
 
   Kind kind = kStartController;

@@ -138,14 +138,17 @@ TEST_F(JobSchedulerTest, LostControllerIsReplacedWithoutRoomButNotAfterAStall) {
   EXPECT_NE(actions_[0].host_name, failed_action.host_name);
 }
 
-TEST_F(JobSchedulerTest, AttachedJobLosesItsForkAtOnceAndEndsLater) {
+TEST_F(JobSchedulerTest, AttachedJobLosesItsForkFirstAndEndsLater) {
   proto::JobRecord record = MakeTestJob(0);
   record.mutable_summary()->set_is_detached(false);
   record.mutable_summary()->set_fork_id("f");
   PutJob(record);
+  now_ += kForkAbandonmentDelay - 1ms;
+  EXPECT_THAT(PollScheduler(), IsEmpty());
+  now_ += 1ms;
   ASSERT_THAT(PollScheduler(), ElementsAre(0));
   EXPECT_EQ(actions_[0].kind, JobAction::kAbandonFork);
-  now_ += kSubmitterLossTimeout - 1ms;
+  now_ += kSubmitterLossTimeout - kForkAbandonmentDelay - 1ms;
   EXPECT_THAT(PollScheduler(), IsEmpty());
   now_ += 1ms;
   ASSERT_THAT(PollScheduler(), ElementsAre(0));

@@ -43,6 +43,19 @@ absl::Status FailJob(const HostContext& context, const JobAction& action) {
   return absl::OkStatus();
 }
 
+// The job ends like that of a confined submitter, for which no daemon can act either.
+absl::Status SkipCleanup(const HostContext& context, const JobAction& action) {
+  const auto end_job = [&](StoredJob& job) {
+    if (job.revision != action.revision || job.has_controller) return absl::CancelledError();
+    job.record.clear_process_credentials();
+    ReplaceSubmitter(job, GetUnixMicroseconds());
+    return absl::OkStatus();
+  };
+  return JobStore(context.etcd)
+      .UpdateJob(action.job_id, /*lease_id=*/0, end_job, GetEtcdDeadline())
+      .status();
+}
+
 }  // namespace
 
 SchedulerDriver::~SchedulerDriver() {
@@ -217,6 +230,7 @@ absl::Status SchedulerDriver::RunAction(const JobAction& action) const {
         .status();
   }
   if (action.kind == JobAction::kFailJob) return FailJob(context_, action);
+  if (action.kind == JobAction::kSkipCleanup) return SkipCleanup(context_, action);
   // Tasks do not need etcd, so a job whose daemon has only lost its lease continues.
   if (const auto host = context_.hosts.FindKnownHost(action.host_name, GetEtcdDeadline());
       host.ok()) {
