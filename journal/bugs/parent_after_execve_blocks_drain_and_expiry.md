@@ -1,20 +1,17 @@
-# Open: a parent that has called `execve` blocks `drain` and expiry
+# A parent that had called `execve` blocked `drain` and expiry
 
 Found by a tester (a model), area `operator`.
 
-**Symptom.** A parent joins its clones and calls `execve` without `ff_close_cluster`. `drain` waits for it to read its results, and the collected
-fork does not expire while the new program runs. No data is lost.
+**Symptom.** A parent joined its clones and called `execve` without `ff_close_cluster`. `drain` waited for it to read its results, and the collected
+fork did not expire while the new program ran. No data was lost.
 
-**Cause.** `ParentMember::DetermineOutcome` knows only a close and the exit of the pidfd. Recovery and retention identify a parent by its process ID
-and start time. All of these survive `execve`.
+**Cause.** `ParentMember` knew only a close and the exit of the pidfd. The process ID and the start time survive `execve`.
 
-**No fix was built.** Two were considered, from reading the code:
+**Fix.** The daemon compares the parent's auxiliary vector every 200 ms, and treats a change as a close. Only `execve` and a privileged `prctl` change that vector, and an exiting process has none.
+Its hash is in the target of the handle's release marker, so the next daemon notices an `execve` during an outage. The end of the parent's connection would not do, since a restart of the daemon ends that too.
 
-| Option | Obstacle |
-|---|---|
-| Treat the end of the parent's connection as a close | A parent keeps its handle across a restart of its daemon, which also ends the connection |
-| Record an identity of the address space, and compare it in the daemon, in recovery and in retention | It needs a new stored field. A false match ends the handle of a live parent, and lets the results that it has read expire |
+**Cost.** One read of procfs for each open handle every 200 ms. The new program's exit status is the parent's outcome only if it ends within that time.
 
-Both must also define the parent's outcome. Today it is the new program's exit status, and a failure keeps the results that were read uncollected.
+**Remaining.** Without address randomization, an `execve` of the same program with arguments of the same length is missed, and the handle stays open until the exit.
 
-**Test.** The script of this name is an expected failure.
+**Test.** `test_execve_closes_the_parents_handle`, seen to fail on the old code.

@@ -29,7 +29,7 @@ absl::Status RecoverParentIfRunning(const ClusterContext& context, ForkTable& ta
   }
   const ReleaseMarkers markers(context.config);
   if (markers.IsReleased(fork_id)) FF_RETURN_IF_ERROR(RecordParentEnd(context.forks, fork_id, {}));
-  markers.RemoveMarker(fork_id);
+  markers.RemoveHandleFiles(fork_id);
   return absl::OkStatus();
 }
 
@@ -44,6 +44,7 @@ absl::Status TryRecoverAllParents(const ClusterContext& context, ForkTable& tabl
       removed_fork_ids.erase(fork.fork_id() + kConfirmationMarkerSuffix);
     if (fork.parent_host() != context.this_host.name()) continue;
     removed_fork_ids.erase(fork.fork_id());
+    removed_fork_ids.erase(fork.fork_id() + kReadRangesSuffix);
     absl::Status status = RecoverParentIfRunning(context, table, fork.fork_id());
     if (absl::IsUnavailable(status)) return status;
   }

@@ -4,6 +4,7 @@ import errno
 import sys
 import time
 
+import pytest
 from local_pool import wait_until
 from scripted_fork import ScriptedFork
 
@@ -79,12 +80,46 @@ def test_release_of_a_handle_without_a_daemon_marks_read_results_as_collected(cr
     for parent in parents.values():
         parent.communicate("\n")
     pool.inject_fault("host0", "restart")
-
-    def is_collected(fork_id):
-        return pool.read_json("inspect", fork_id)["members"][0]["result"]["is_collected"]
-
     wait_until(lambda: not list(pool.directory.glob("host0/**/handles/*")))
-    assert list(map(is_collected, parents)) == [False, True, True]
+    assert [is_result_collected(pool, fork_id) for fork_id in parents] == [False, True, True]
+
+
+def is_result_collected(pool, fork_id):
+    return pool.read_json("inspect", fork_id)["members"][0]["result"]["is_collected"]
+
+
+def test_reads_of_a_result_add_up_across_a_restart(create_pool):
+    pool = create_pool(2)
+    parents = {}
+    for first_range, second_range in (("0, 3", "3"), ("3", "0, 3"), ("0, 2", "3")):
+        script = READING_PARENT.replace("read_result(1)", f"read_result(1, {first_range})")
+        script = script.replace("os._exit(0)", f"cluster.read_result(1, {second_range})")
+        parent = pool.start_command("run", "--", sys.executable, "-c", script)
+        parents[parent.stdout.readline().strip()] = parent
+    for action in ("kill-daemon", "restart"):
+        pool.inject_fault("host0", action)
+    for parent in parents.values():
+        parent.communicate("\n")
+        assert parent.returncode == 0
+    wait_until(lambda: not list(pool.directory.glob("host0/**/handles/*")))
+    assert [is_result_collected(pool, fork_id) for fork_id in parents] == [True, True, False]
+
+
+@pytest.mark.parametrize("has_daemon", [True, False])
+def test_execve_closes_the_parents_handle(create_pool, has_daemon):
+    pool = create_pool(2)
+    script = READING_PARENT.replace("os._exit(0)", "os.execlp('sh', 'sh', '-c', 'echo; read line')")
+    parents = [pool.start_command("run", "--", sys.executable, "-c", script) for _ in range(2)]
+    fork_ids = [parent.stdout.readline().strip() for parent in parents]
+    if not has_daemon:
+        pool.inject_fault("host0", "kill-daemon")
+    print(file=parents[0].stdin, flush=True)
+    assert parents[0].stdout.readline() == "\n"
+    if not has_daemon:
+        pool.inject_fault("host0", "restart")
+    wait_until(lambda: is_result_collected(pool, fork_ids[0]), timeout_seconds=30)
+    assert parents[0].poll() is None
+    assert not is_result_collected(pool, fork_ids[1])
 
 
 def test_aborted_fork_frees_the_host_of_its_unfinished_restore(create_pool):

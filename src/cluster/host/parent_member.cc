@@ -8,6 +8,8 @@
 
 #include "base/status.h"
 #include "cluster/host/release_markers.h"
+#include "cluster/placement/placement.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -24,6 +26,14 @@ UniqueFd CreateCloseEvent(const std::string& fork_id) {
   return event;
 }
 
+// Returns a value that execve(2) changes, or an empty string if it is unknown. The auxiliary vector
+// has randomized addresses, and reading it does not take the lock of the process's memory.
+std::string ReadProgramId(const GuestProcess& process) {
+  const std::string vector = ReadProcFile(process.pid, "auxv").value_or("");
+  if (vector.empty() || !process.CheckIsRunning().ok()) return "";
+  return absl::StrCat(HashStably(vector));
+}
+
 }  // namespace
 
 ParentMember::ParentMember(const ClusterContext& context, GuestProcess process,
@@ -35,6 +45,7 @@ ParentMember::ParentMember(const ClusterContext& context, GuestProcess process,
                                             std::move(view))),
       on_end_(std::move(on_end)),
       close_event_(CreateCloseEvent(identity.fork_id)),
+      program_id_(ReadProgramId(process_)),
       thread_(std::bind_front(&ParentMember::RecordProgressUntilEnd, this)) {}
 
 void ParentMember::CloseHandle() {
@@ -54,14 +65,16 @@ void ParentMember::RecordProgressUntilEnd(const std::stop_token& stop_token) {
                                 {.fd = process_.GetPidfd(), .events = POLLIN}}};
   const std::string& fork_id = member_->GetIdentity().fork_id;
   const ReleaseMarkers markers(context_.config);
-  markers.CreateMarker(fork_id, process_.uid);
+  markers.CreateMarker(fork_id, process_.uid, program_id_);
+  // A recovered parent can have called execve(2) while no daemon ran.
+  if (member_->GetIdentity().is_recovered) program_id_ = markers.ReadProgramId(fork_id);
   std::optional<AttemptOutcome> outcome;
   while (!stop_token.stop_requested()) {
     poll(events.data(), outcome ? 0 : events.size(), kStepIntervalMs);
     if (!outcome) outcome = DetermineOutcome();
     if (absl::IsUnavailable(member_->RecordReadResults())) continue;
     if (outcome && !absl::IsUnavailable(RecordParentEnd(context_.forks, fork_id, *outcome))) {
-      markers.RemoveMarker(fork_id);
+      markers.RemoveHandleFiles(fork_id);
       break;
     }
   }
@@ -76,6 +89,10 @@ std::optional<AttemptOutcome> ParentMember::DetermineOutcome() const {
   const MemberIdentity& identity = member_->GetIdentity();
   if (identity.is_recovered && ReleaseMarkers(context_.config).IsReleased(identity.fork_id)) {
     return AttemptOutcome{};
+  }
+  if (!has_exited && !program_id_.empty()) {
+    const std::string current_id = ReadProgramId(process_);
+    if (!current_id.empty() && current_id != program_id_) return AttemptOutcome{};
   }
   absl::ReleasableMutexLock lock(&mutex_);
   if (is_closed_) return AttemptOutcome{};

@@ -20,7 +20,8 @@ absl::Status RecordParentEnd(ForkStore& forks, const std::string& fork_id,
                              const AttemptOutcome& outcome);
 
 // Member 0 on its host. Its thread records the results that the parent has read, and the parent's
-// end once it has closed its handle or exited. Thread-safe; only the destructor blocks.
+// end once it has closed its handle, called execve(2) or exited. Thread-safe; only the destructor
+// blocks.
 class ParentMember {
  public:
   // `on_end` is called once HasEnded is true, and must not block.
@@ -46,6 +47,7 @@ class ParentMember {
   const std::shared_ptr<LocalMember> member_;
   const std::function<void()> on_end_;
   const UniqueFd close_event_;
+  std::string program_id_;  // Of the program that has the handle. Only thread_ changes it.
   std::atomic<bool> has_ended_ = false;
 
   mutable absl::Mutex mutex_;

@@ -15,10 +15,15 @@ class ReleaseMarkers {
  public:
   explicit ReleaseMarkers(const DaemonConfig& config);
 
-  // Keeps an existing marker.
-  void CreateMarker(const std::string& fork_id, uid_t owner_uid) const;
+  // Keeps an existing marker. `program_id` identifies the program that holds the handle.
+  void CreateMarker(const std::string& fork_id, uid_t owner_uid,
+                    const std::string& program_id = "") const;
+  // Returns the `program_id` of the marker, or an empty string.
+  std::string ReadProgramId(const std::string& fork_id) const;
   bool IsReleased(const std::string& fork_id) const;
   void RemoveMarker(const std::string& fork_id) const;
+  // Removes the marker of a handle, and the file of its ReadRanges.
+  void RemoveHandleFiles(const std::string& fork_id) const;
   std::set<std::string> ListForkIds() const;
 
  private:

@@ -18,7 +18,6 @@ namespace {
 
 // A read holds a chunk in its message, encoded and decoded.
 constexpr uint64_t kReadOverheadBytes = 3 * kChunkBytes;
-constexpr size_t kMaxReadRangeCount = 1024;  // Of one result. It bounds the daemon's memory.
 constexpr Duration kCommitRetryDelay = 200ms;
 
 // The list of an elastic fork can have grown before its last known clone ended.
@@ -37,7 +36,10 @@ LocalMember::LocalMember(const ClusterContext& context, MemberIdentity identity,
       view_(std::move(view)),
       messenger_(context, identity_, view_),
       barrier_(context.forks, identity_, view_),
-      read_account_(context.admission) {}
+      read_account_(context.admission),
+      read_ranges_(context.config, identity_.fork_id) {
+  if (identity_.is_recovered) read_clone_ids_ = read_ranges_.LoadRanges();
+}
 
 absl::StatusOr<proto::MemberRecord> LocalMember::ReadMember(uint32_t member_id) {
   FF_RETURN_IF_ERROR(messenger_.CheckMemberId(member_id));
@@ -214,15 +216,9 @@ void LocalMember::TrackCollection(uint32_t clone_id, const proto::ResultRecord& 
                                   uint64_t offset, size_t size_bytes) {
   if (identity_.member_id != kParentId || result.is_collected()) return;
   const absl::MutexLock lock(&collection_mutex_);
-  std::map<uint64_t, uint64_t>& ranges = read_ranges_[clone_id];
-  uint64_t end = offset + size_bytes;
-  for (const auto next = ranges.upper_bound(end);
-       next != ranges.begin() && std::prev(next)->second >= offset; ranges.erase(std::prev(next))) {
-    offset = std::min(offset, std::prev(next)->first);
-    end = std::max(end, std::prev(next)->second);
+  if (read_ranges_.AddRange(clone_id, offset, offset + size_bytes, result.size_bytes())) {
+    read_clone_ids_.insert(clone_id);
   }
-  if (offset == 0 || ranges.size() < kMaxReadRangeCount) ranges[offset] = end;
-  if (offset == 0 && end >= result.size_bytes()) read_clone_ids_.insert(clone_id);
 }
 
 absl::Status LocalMember::RecordReadResults() {

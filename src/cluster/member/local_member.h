@@ -15,6 +15,7 @@
 #include "cluster/member/member_barrier.h"
 #include "cluster/member/member_rules.h"
 #include "cluster/member/messenger.h"
+#include "cluster/member/read_ranges.h"
 #include "results/result_service.h"
 #include "store/fork_store.h"
 
@@ -83,8 +84,7 @@ class LocalMember {
   std::stop_source commit_stop_source_;
 
   absl::Mutex collection_mutex_;
-  // By clone ID: the end of each range that has been read, by its offset. No two ranges touch.
-  std::map<uint32_t, std::map<uint64_t, uint64_t>> read_ranges_ ABSL_GUARDED_BY(collection_mutex_);
+  ReadRanges read_ranges_ ABSL_GUARDED_BY(collection_mutex_);
   std::set<uint32_t> read_clone_ids_ ABSL_GUARDED_BY(collection_mutex_);  // Not yet recorded.
 };
 
