@@ -18,5 +18,4 @@ host has had a fault.
 attempts, so the removal of a finished fork killed the snapshot that a failed attempt had left. That host has fetched the whole image, so a
 removal now spares snapshots too. `test_nested_clone_outlives_the_removal_of_the_outer_fork` was seen to fail on the old code.
 
-**Open** (`removal_during_image_fetch_fails_nested_fork`, found by a tester (a model), area `rdaemon`). If that fetch takes over 5 s, `remove` cannot tell the host
-from one that is cut off, and succeeds. Recording the clone's end before the fetch was rejected by reading, since the memory servers would then leave.
+**A fetch of over 5 s** was [fixed later](removal_during_image_fetch_fails_nested_fork.md). Recording the clone's end before the fetch was rejected by reading, since the memory servers would then leave.

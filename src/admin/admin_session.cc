@@ -367,7 +367,8 @@ absl::Status AdminSession::KillAndRemoveFork() {
   }
   FF_ASSIGN_OR_RETURN(const ForkState state, std::move(killed_state));
   // The janitor finishes a fork whose hosts are lost without recording its clones' exits.
-  if (!state.HasEnded() && std::ranges::any_of(state.members, IsServingNestedFork)) {
+  if (!state.HasEnded() && (std::ranges::any_of(state.members, IsServingNestedFork) ||
+                            HasHostWithNestedFork(context_.channels, state))) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the clones of fork %s have ended, but a fork that one of them made "
                         "still needs its pages; wait for that fork, or kill it",

@@ -9,4 +9,8 @@ namespace flockfork {
 // hosts. Leaves out a host that does not answer within 1 s.
 void AddLiveUsage(ChannelPool& channels, uint32_t max_clone_count, ForkState& fork);
 
+// Returns whether a host reports that a nested fork needs one of the clones of `fork` whose end is
+// not recorded. The host of a killed clone records that end only after it has fetched the image.
+bool HasHostWithNestedFork(ChannelPool& channels, const ForkState& fork);
+
 }  // namespace flockfork

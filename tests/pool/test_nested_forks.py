@@ -102,6 +102,19 @@ def test_nested_clone_outlives_the_kill_of_the_running_clone_that_forked_it(crea
     pool.run_command("remove", outer_id.strip())
 
 
+def test_removal_is_refused_while_a_killed_clones_host_fetches_the_image(create_pool, tmp_path):
+    pool = create_pool(4, settings={"transport.prefetch": False, "standby": False})
+    script = RESTARTED_PARENT.replace("os._exit(1)", "open('forked', 'w').close(); time.sleep(600)")
+    outer_id = pool.run_command("run", "--", sys.executable, "-c", script, cwd=tmp_path).stdout
+    wait_until((tmp_path / "forked").exists)
+    pool.add_input_rules("host0", "ip protocol udp drop")  # The memory server gets no request.
+    assert "needs its pages" in pool.run_command("remove", outer_id.strip(), check=False).stderr
+    pool.delete_input_rules("host0")
+    (tmp_path / "start").touch()
+    pool.run_command("wait", (tmp_path / "fork_id").read_text())
+    pool.run_command("remove", outer_id.strip())
+
+
 @pytest.mark.parametrize("ending", ["os._exit(0)", "outer.commit_result(b''); time.sleep(600)"])
 def test_removal_of_the_outer_fork_is_refused_while_a_nested_clone_runs(
     create_pool, tmp_path, ending

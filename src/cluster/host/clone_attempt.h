@@ -86,6 +86,11 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   // Keeps the clone's namespace and paging alive after its exit until the result is destroyed. The
   // snapshot of a fork from this clone needs both.
   std::shared_ptr<void> HoldNamespace();
+  // Whether such a hold exists, and no kill has overridden it.
+  bool HasNamespaceHold() const {
+    const absl::MutexLock lock(&mutex_);
+    return IsNamespaceHeld();
+  }
 
  private:
   void RecordFailure(AttemptOutcome outcome);

@@ -142,6 +142,7 @@ grpc::Status ControlService::ReadLiveUsage(grpc::ServerContext* /*call*/,
   if (attempt == nullptr) return {grpc::NOT_FOUND, "the attempt does not run on this host"};
   *reply->mutable_paging() = attempt->GetProcess().GetMemory().GetSummary();
   *reply->mutable_usage() = attempt->MeasureUsage();
+  if (attempt->HasNamespaceHold()) reply->set_state(proto::MemberRecord::FAILED);
   return grpc::Status::OK;
 }
 
