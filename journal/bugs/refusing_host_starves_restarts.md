@@ -15,8 +15,7 @@ Its refused grants counted as bypasses, which made every user's oldest fork over
 `RestartPrecedesEveryRequest` expected a restart to hold only one of three free hosts after a failed round, which was this bug. It now makes
 the same assertion before the first round.
 
-**Wide forks stay open** (`full_disk_host_starves_wide_fork`, found by a tester (a model), area `rcluster`). A fork that needed all three healthy hosts timed out
+**Wide forks** were [fixed later](full_disk_host_starves_wide_fork.md). A fork that needed all three healthy hosts timed out
 after 60 s. It is granted the full host, then also tries busy ones, and avoids all that have refused. Too few hosts remain, so it holds none.
 Counting avoided hosts for the hold started ten such forks within 5 s each, and was undone: a tester of area `rdaemon` showed that a fork which needs the
-full host too then held the whole pool (`refused_wide_fork_starves_small_forks`), since each refused grant resets the hold's timer. The queue would have to know
-which hosts are short of disk space.
+full host too then held the whole pool (`refused_wide_fork_starves_small_forks`), since each refused grant resets the hold's timer.

@@ -349,3 +349,26 @@ def test_fork_that_times_out_while_etcd_is_down_leaves_the_queue(pool):
     assert "TooFewHostsError" in parent.communicate(timeout=60)[1]
     pool.inject_fault("store0,store1,store2", "restart")  # The election renews every lease.
     wait_until(lambda: list_fork_states(pool) == ["running"], timeout_seconds=30)
+
+
+def test_host_that_a_last_attempt_avoids_is_free_for_other_forks(create_pool, tmp_path):
+    pool = create_pool(3, settings={"max_clone_count": 1})
+    blocker = occupy_hosts(pool, 1)
+    job = start_python(pool, """
+import flockfork, os, sys
+def exit_twice(clone_id):
+    with open(sys.argv[1], "a") as file:
+        file.write("x")
+    if os.path.getsize(sys.argv[1]) <= 2:
+        os._exit(1)
+flockfork.register_clone_hook(exit_twice)
+print(flockfork.map(abs, [-1], clone_count=1))
+""", tmp_path / "attempts")
+    wait_until(lambda: len(pool.read_json("forks")) == 2)
+    fork_id = pool.read_json("forks")[1]["fork_id"]
+    wait_until(lambda: [clone["attempt"] for clone in list_clones(pool, fork_id)] == [3])
+    options = ("--prefix", "--keys-only", "/flockfork/fork-queue/entries/")
+    wait_until(lambda: fork_id in pool.run_etcdctl("store0", "get", *options))
+    occupy_hosts(pool, 1).communicate()
+    blocker.communicate()
+    assert job.communicate()[0] == "[1]\n"

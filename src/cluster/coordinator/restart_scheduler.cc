@@ -47,7 +47,7 @@ void RestartScheduler::RecordRoundOutcome(const ForkState& state, TimePoint now)
   if (!restore_status_.ok()) FailOverdueClones(state, now);
   const auto needs_host = [&](const auto& entry) { return NeedsHost(state, entry.first); };
   if (std::ranges::none_of(unplaced_since_, needs_host)) lacks_capacity_ = false;
-  io_.SetWaitingRestart(lacks_capacity_ ? &options_.placement : nullptr);
+  io_.SetWaitingRestart(lacks_capacity_ ? &waiting_placement_ : nullptr);
 }
 
 void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
@@ -76,17 +76,25 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   }
   // A worker exits if its host lacks a mount, so its last attempt waits for a busy host instead.
   PlacementRequest strict_placement = request.placement;
+  PlacementRequest waiting_placement = options_.placement;
   for (const auto& [id, start_time] : unplaced_since_) {
     for (const std::string& host_name :
          ListHostsToAvoid(state.members[id.clone_id], state.record.max_attempts())) {
       strict_placement.excluded_hosts.insert(host_name);
+      waiting_placement.excluded_hosts.insert(host_name);
     }
   }
   if (state.record.is_elastic() &&
       strict_placement.excluded_hosts != request.placement.excluded_hosts &&
       io_.CountUsableHosts(strict_placement) > 0) {
     request.placement = std::move(strict_placement);
+  } else {
+    waiting_placement = options_.placement;
   }
+  if (waiting_placement.excluded_hosts != waiting_placement_.excluded_hosts) {
+    io_.SetWaitingRestart(nullptr);  // The next poll writes a new entry.
+  }
+  waiting_placement_ = std::move(waiting_placement);
   io_.StartRestart(std::move(request),
                    std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
 }

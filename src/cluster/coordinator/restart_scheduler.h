@@ -47,6 +47,8 @@ class RestartScheduler {
   RecordWriter& writer_;
 
   std::map<AttemptId, TimePoint> unplaced_since_;  // The attempts of the latest round.
+  // For the queue, which must not hold the hosts that the latest round has avoided.
+  PlacementRequest waiting_placement_ = options_.placement;
   bool is_restoring_ = false;
   bool lacks_capacity_ = false;
   absl::Status restore_status_;

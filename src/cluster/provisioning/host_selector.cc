@@ -135,6 +135,9 @@ void HostSelector::HandleAnswer(uint64_t reservation_id, const absl::Status& sta
   if (reservation.stage == Stage::kReserving) {
     reservation.stage = Stage::kReserved;
     reserve_durations_.push_back(now - reservation.call_start_time);
+    // Also if another host ends this round. The queue holds no host for a fork that avoids too
+    // many.
+    if (full_host_names_.contains(host_name)) refusals_.erase(host_name);
     return;
   }
   reservation.stage = Stage::kRestored;

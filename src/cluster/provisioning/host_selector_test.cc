@@ -10,6 +10,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Key;
 
 constexpr TimePoint kStartTime = TimePoint() + 1h;
 constexpr Duration kTimeout = 5s;
@@ -177,6 +178,16 @@ TEST_F(HostSelectorTest, ReturnsItsReservationsWhileThePoolIsFull) {
   hosts_["b"] = {};
   ASSERT_OK(RunNextRound(2));
   EXPECT_THAT(restore_call_names_, ElementsAre("a", "b"));
+}
+
+TEST_F(HostSelectorTest, HostThatHasRoomAgainIsNoLongerListedAsRefusing) {
+  const Host full_host{.reserve_status = absl::ResourceExhaustedError("full")};
+  hosts_ = {{"a", full_host}, {"b", full_host}};
+  EXPECT_FALSE(SelectHosts(2, 2).ok());
+  EXPECT_THAT(selector_->ListRefusals(), ElementsAre(Key("a"), Key("b")));
+  hosts_["a"] = {};
+  EXPECT_FALSE(RunNextRound(2).ok());
+  EXPECT_THAT(selector_->ListRefusals(), ElementsAre(Key("b")));
 }
 
 TEST_F(HostSelectorTest, OnlyANewForkYieldsToTheQueue) {

@@ -133,11 +133,9 @@ void FreeCapacity::HoldHostsForRestarts(const std::string& fork_id, const ForkOc
   placement.excluded_hosts.insert(fork.granted_host_names.begin(), fork.granted_host_names.end());
   std::vector<Candidate> candidates = RankHosts(hosts_, usage_, placement).candidates;
   // That round has failed, so a host that appears to have room may have refused.
-  KeepLeastLoadedHosts(candidates, candidates.size());
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const Candidate& candidate = candidates[index];
+  for (const Candidate& candidate : candidates) {
     // Any other restart ends at its timeout, and so cannot cause a deadlock.
-    if ((candidate.is_full || index >= fork.restart_count) && fork.is_elastic) {
+    if (fork.is_elastic) {
       HoldHost(fork_id, candidate, placement.demand);
     } else {
       AddClone(candidate.host.name(), placement.demand);

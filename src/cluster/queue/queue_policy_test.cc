@@ -393,6 +393,26 @@ TEST(QueuePolicyTest, ParentsOfNewForksDoNotTakeTheHostThatARestartWaitsFor) {
   EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).size(), 1);
 }
 
+// The host looks idle, and may refuse the restart because of the memory of that very parent.
+TEST(QueuePolicyTest, ElasticRestartDoesNotBlockAParentOnItsOnlyHostForever) {
+  SimulatedPool pool(2);
+  pool.hosts[0].set_max_fork_count(1);
+  const std::string fork_id = pool.SubmitJob({});
+  const QueueRequest& request = pool.requests[fork_id];
+  pool.forks[fork_id].parent_host_name = "0";
+  pool.forks["lost"] = {
+      .is_committed = true, .placement = request.placement, .restart_count = 1, .is_elastic = true};
+  pool.forks["lost"].placement.excluded_hosts = {"1"};
+  const std::vector<WaitingRequest> requests = {{&request}};
+  TimePoint now;
+  while (now < TimePoint(1min) &&
+         pool.policy.GrantHosts(pool.hosts, pool.forks, requests, now).empty()) {
+    now += 1s;
+  }
+  EXPECT_GE(now, TimePoint(15s));
+  EXPECT_LT(now, TimePoint(20s));
+}
+
 TEST(QueuePolicyTest, RefusedGrantsMakeNoForkOverdue) {
   SimulatedPool pool(2);
   pool.forks["running"] = {.owner_uid = 1, .is_committed = true, .host_names = {"0"}};

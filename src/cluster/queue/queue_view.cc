@@ -126,6 +126,8 @@ void QueueView::UpdateOccupancy() {
     if (fork == occupancy_.end()) continue;
     if (fork->second.restart_count > 0)
       fork->second.placement.platform = entry.request.placement.platform;
+    if (entry.is_for_restart)
+      fork->second.placement.excluded_hosts = entry.request.placement.excluded_hosts;
     for (const std::string& name : entry.granted_host_names) {
       if (absl::c_linear_search(fork->second.host_names, name)) continue;
       fork->second.granted_host_names.push_back(name);
