@@ -13,6 +13,7 @@
 #include "store/fork_catalog.h"
 #include "store/host_catalog.h"
 #include "store/image_catalog.h"
+#include "store/parent_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -44,24 +45,39 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
-// An attached job that has run needs its host even while it has no fork, as after the expiry of
-// the host's lease. A detached job with its own program reads files from the host that stored it.
-absl::StatusOr<size_t> CountSubmittedJobs(EtcdClient& etcd, const std::string& host_name) {
-  FF_ASSIGN_OR_RETURN(const auto entries,
-                      ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
+// Returns the stored images that get files from `host_name`, and that no parent has any more or has
+// ever had. Only jobs use them. A detached parent never ends, so `drain` only names it.
+absl::StatusOr<std::set<std::string>> ListUnnamedImages(EtcdClient& etcd,
+                                                        const std::string& host_name) {
   FF_ASSIGN_OR_RETURN(const auto images, ImageCatalog(etcd).ListEntries(GetEtcdDeadline()));
   std::set<std::string> image_ids;
   for (const ImageCatalog::Entry& image : images) {
     if (image.record.origin_host_name() == host_name) image_ids.insert(image.record.image_id());
   }
+  FF_ASSIGN_OR_RETURN(const auto parents, ParentCatalog(etcd).ListRecords(
+                                              /*owner_uid=*/std::nullopt, GetEtcdDeadline()));
+  for (const proto::ParentRecord& parent : parents) image_ids.erase(parent.image_id());
+  return image_ids;
+}
+
+// An attached job that has run needs its host even while it has no fork, as after the expiry of
+// the host's lease. A job with a stored image reads files from the host that stored it.
+absl::StatusOr<size_t> CountDependentJobs(EtcdClient& etcd, const std::string& host_name,
+                                          const std::vector<ForkState>& forks) {
+  FF_ASSIGN_OR_RETURN(const auto entries,
+                      ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
+  FF_ASSIGN_OR_RETURN(const auto image_ids, ListUnnamedImages(etcd, host_name));
+  std::set<std::string> fork_ids;
+  for (const ForkState& fork : forks) {
+    if (image_ids.contains(fork.record.stored_image_id())) fork_ids.insert(fork.record.fork_id());
+  }
   return std::ranges::count_if(entries, [&](const etcd::KeyValue& entry) {
     const auto job = DecodeRecord<proto::JobRecord>(entry);
     if (!job.ok() || job->has_ending_state()) return false;
-    if (job->summary().is_detached()) {
-      return image_ids.contains(job->image_id()) &&
-             !job->summary().command().starts_with("--parent ");
-    }
-    return !job->summary().fork_id().empty() && job->controller_host_name() == host_name;
+    if (job->summary().is_detached()) return image_ids.contains(job->image_id());
+    const std::string& fork_id = job->summary().fork_id();
+    return fork_ids.contains(fork_id) ||
+           (!fork_id.empty() && job->controller_host_name() == host_name);
   });
 }
 
@@ -118,7 +134,8 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
       FF_ASSIGN_OR_RETURN(const size_t replica_count, CountHostReplicas(etcd, reference.name()));
       host.set_replica_count(replica_count);
       if (host.is_up() && host.served_fork_count() == 0) {
-        FF_ASSIGN_OR_RETURN(const size_t job_count, CountSubmittedJobs(etcd, reference.name()));
+        FF_ASSIGN_OR_RETURN(const size_t job_count,
+                            CountDependentJobs(etcd, reference.name(), forks));
         host.set_served_fork_count(job_count);
       }
     }

@@ -67,6 +67,16 @@ def test_drain_waits_for_a_detached_job_whose_files_only_that_host_has(data):
     assert (directory / "task.txt").read_text() == "second\n"
 
 
+def test_drain_waits_for_a_queued_job_of_a_removed_parent(data):
+    data.pool.run_command("remove-parent", "files")
+    drain = data.pool.start_command("drain", "host0")
+    assert "waiting for 0 clones, 1 served forks and 0 replicas\n" in drain.stderr
+    data.pool.run_command("drain", QUEUE_HOST, "--cancel")
+    assert drain.wait(timeout=120) == 0
+    data.pool.inject_fault("host0", "kill")
+    data.pool.run_command("wait", data.queued_job_id)
+
+
 def test_forget_of_lost_hosts_whose_names_are_reused(data):
     for host in HOLDERS:
         data.pool.inject_fault(host, "kill")
