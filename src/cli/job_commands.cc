@@ -42,12 +42,19 @@ JobSummary ParseSummary(const std::string& bytes) {
 template <typename Operation>
 absl::StatusOr<proto::JobRecord> CallForJob(const std::string& id_prefix, Operation operation) {
   FF_ASSIGN_OR_RETURN(const JobClient client, ConnectToJobs());
-  std::vector<std::string> job_ids;
-  if (!ParseJobOwner(id_prefix).has_value()) {
-    FF_ASSIGN_OR_RETURN(job_ids, client.ListJobs(kAllJobStates));
-    for (std::string& entry : job_ids) entry = ParseSummary(entry).job_id();
-    std::erase_if(job_ids, [&](const std::string& id) { return !id.starts_with(id_prefix); });
+  // A prefix that ends within the owner's user ID has the form of another user's complete ID.
+  absl::Status error;
+  if (ParseJobOwner(id_prefix).has_value()) {
+    absl::StatusOr<proto::JobRecord> job = std::invoke(operation, client, id_prefix);
+    error = job.status();
+    if (!absl::IsNotFound(error) && !absl::IsPermissionDenied(error)) return job;
   }
+  absl::StatusOr<std::vector<std::string>> jobs = client.ListJobs(kAllJobStates);
+  if (!jobs.ok()) return error.ok() ? jobs.status() : error;
+  std::vector<std::string> job_ids = *std::move(jobs);
+  for (std::string& entry : job_ids) entry = ParseSummary(entry).job_id();
+  std::erase_if(job_ids, [&](const std::string& id) { return !id.starts_with(id_prefix); });
+  if (!error.ok() && (job_ids.empty() || job_ids[0] == id_prefix)) return error;
   if (job_ids.size() > 1) {
     return absl::InvalidArgumentError(
         absl::StrFormat("the IDs of %d jobs start with %s, such as %s and %s; give more characters",

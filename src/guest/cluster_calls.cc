@@ -374,7 +374,8 @@ int ff_commit_result_file(ff_cluster* cluster, int fd) {
 
 ssize_t ff_read_result(ff_cluster* cluster, uint32_t clone_id, uint64_t offset, void* buffer,
                        size_t capacity) {
-  if (cluster != nullptr && (clone_id == 0 || !MayBeMember(*cluster, clone_id))) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kAny); error != 0) return error;
+  if (clone_id == 0 || !MayBeMember(*cluster, clone_id)) {
     return SetLastError(-ENOENT, "%s: clone_id=%u is outside the range 1 to %u", __func__, clone_id,
                         cluster->grant.clone_count);
   }

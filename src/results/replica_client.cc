@@ -105,7 +105,7 @@ absl::Status ReplicaClient::ReadResult(const proto::ResultReference& result, uin
     FF_ASSIGN_OR_RETURN(const size_t byte_count, GetDecodedSize(chunk));
     offset += byte_count;
     size -= byte_count;
-    return consumer_status = byte_count == 0 ? absl::OkStatus() : consume(chunk);
+    return consumer_status = consume(chunk);
   };
   absl::Status status = ReadRange(MakeReadRequest(result, offset, size), advance, stop_token);
   if (!absl::IsDataLoss(status) || !consumer_status.ok()) return status;

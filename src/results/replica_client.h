@@ -43,7 +43,7 @@ class ReplicaClient {
 
   // Passes up to `size` verified bytes from `offset` on to `consume`, and moves to the other
   // replica if one fails. Errors are those of ResultService::ReadResult, and of `consume`
-  // unchanged.
+  // unchanged. An empty chunk shows progress in the verification of a replica of an old format.
   absl::Status ReadResult(const proto::ResultReference& result, uint64_t offset, uint64_t size,
                           const ChunkConsumer& consume, const std::stop_token& stop_token = {});
 

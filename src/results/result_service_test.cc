@@ -113,6 +113,24 @@ TEST_F(ResultServiceTest, CombinesACorruptReplicaWithOneThatHasAnyOtherDamage) {
   }
 }
 
+// The client of the admin socket times out without such chunks.
+TEST_F(ResultServiceTest, ReadOfFormat1ShowsProgressBeforeItsFirstByte) {
+  auto writer =
+      GetValue(ReplicaWriter::Create(*GetHost(1).directory, MakeResultReference("f", 1, {}).key(),
+                                     proto::ResultRecord::BLOCK_CHECKSUMS));
+  ASSERT_OK(writer.AppendChunk({std::as_bytes(std::span(text_)).first(kChunkBytes)}));
+  proto::ResultRecord record = GetValue(writer.CommitReplica());
+  record.add_replica_hosts("host1");
+  std::vector<size_t> sizes;
+  const auto record_size = [&](EncodedChunk chunk) {
+    sizes.push_back(chunk.data.size());
+    return absl::OkStatus();
+  };
+  ASSERT_OK(GetHost(1).results->GetReplicaClient().ReadResult(MakeResultReference("f", 1, record),
+                                                              0, kChunkBytes, record_size));
+  EXPECT_THAT(sizes, ElementsAre(0, kChunkBytes));
+}
+
 TEST_F(ResultServiceTest, CombinesCorruptReplicasOfFormat1) {
   proto::ResultRecord record;
   for (const int index : {1, 2}) {

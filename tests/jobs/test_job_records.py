@@ -47,6 +47,17 @@ def test_every_command_takes_the_id_of_a_job(site, options):
     assert "there is no job" in site.run_command("inspect", job_id, check=False).stderr
 
 
+def test_prefix_of_a_jobs_id_can_end_within_its_user_id(site):
+    sample = site.create_sample()
+    site.run_map(sample, "--", site.aligner_path, "{}", uid=61234)
+    job_id = wait_until(lambda: site.list_jobs(sample))[0]["job_id"]
+    assert job_id.endswith("-61234")
+    for uid in (0, 61234):
+        site.run_command("wait", job_id[:-2], uid=uid)
+    result = site.run_command("inspect", job_id[:-2], uid=61235, check=False)
+    assert "permission denied" in result.stderr
+
+
 @pytest.mark.parametrize("options", [[], ["--detach"]])
 @pytest.mark.parametrize("cause", ["cannot open input", "exited with status 1"])
 def test_failed_job_has_a_record_and_a_report(site, options, cause):

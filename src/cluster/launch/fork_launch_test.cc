@@ -5,6 +5,7 @@
 #include "cluster/host/control_service.h"
 #include "cluster/host/testing/host_fixture.h"
 #include "cluster/launch/fork_record.h"
+#include "cluster/launch/grant_waiter.h"
 #include "cluster/launch/guest_capture.h"
 #include "process/platform.h"
 #include "rpc/control_port.h"
@@ -111,6 +112,12 @@ TEST_F(ForkLaunchTest, ImageOfAnExitedGuestIsLaunchedRepeatedlyAndFromAnyHost) {
 
   ExpectCloneSucceeds(launch_image(), "host2");
   ExpectCloneSucceeds(LaunchImage(second_host_, image), "host1");
+}
+
+TEST_F(ForkLaunchTest, ForkThatIsRemovedBeforeItsWaitNamesTheRemoval) {
+  const GrantWaiter waiter(first_host_.GetContext(), "f");
+  ASSERT_TRUE(WaitUntil([&] { return !waiter.CheckRecord().ok(); }));
+  EXPECT_EQ(waiter.CheckRecord(), absl::CancelledError("the fork has been removed"));
 }
 
 TEST_F(ForkLaunchTest, ImageOfAnotherUserIsRefused) {

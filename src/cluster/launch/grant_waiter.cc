@@ -14,7 +14,9 @@ GrantWaiter::GrantWaiter(const ClusterContext& context, const std::string& fork_
   watch_ = context.forks.WatchFork(fork_id, [this](const ForkState& state) {
     if (state.record_revision != 0 && state.record.phase() != proto::ForkRecord::ABORTED) return;
     const absl::MutexLock lock(&mutex_);
-    record_status_.Update(MakeAbortError(state.record));
+    record_status_.Update(state.record.phase() == proto::ForkRecord::ABORTED
+                              ? MakeAbortError(state.record)
+                              : absl::CancelledError("the fork has been removed"));
     wake_event_.Notify();
   });
 }

@@ -10,8 +10,8 @@ using proto::MemberRecord;
 
 namespace {
 
-// Bounds the size of a member record.
-constexpr int kMaxListedAttemptCount = 1000;
+// Bounds the size of a member record. Each crash rewrites it, and etcd keeps up to 60 s of writes.
+constexpr int kMaxListedAttemptCount = 128;
 
 bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
                     const AttemptOutcome& outcome) {

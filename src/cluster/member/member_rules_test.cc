@@ -63,7 +63,7 @@ TEST_F(MemberRulesTest, TaskCrashesUseNoAttemptAndKeepTheRecordBounded) {
   for (int index = 0; index < 2000; ++index) {
     EndAttempt(fork_, {.failure_reason = "crash", .is_task_crash = true}, 1, member_);
   }
-  EXPECT_EQ(member_.earlier_attempts_size(), 1000);
+  EXPECT_EQ(member_.earlier_attempts_size(), 128);
   EndAttempt(fork_, {"first crash"}, 1, member_);
   ASSERT_FALSE(IsFinal(member_));
   EndAttempt(fork_, {"second crash"}, 1, member_);

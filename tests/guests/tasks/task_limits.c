@@ -114,6 +114,7 @@ static void check_other_user(void) {
   ff_task_queue_address address;
   EXPECT(ff_open_task_queue(&(ff_task_queue_options){0}, &address, &queue) == 0);
   EXPECT(ff_join_clones(queue, 0) == -EPERM);
+  EXPECT(ff_read_result(queue, 1, 0, NULL, 0) == -EPERM);
   EXPECT(ff_submit_task(queue, "input", 5, -1) == 0);
   if (fork() == 0) {
     EXPECT(ff_close_tasks(queue) == -EPERM);
