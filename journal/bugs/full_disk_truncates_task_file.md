@@ -15,7 +15,4 @@ sixteenth of a small disk.
 
 **Cost.** An attempt that has written now fails if its disk is ever that full, even if none of its writes failed.
 
-This still samples: it misses a disk that goes from the margin to full and back within 10 ms, and a user's quota. A counter on
-`raw_syscalls:sys_exit` would see the calls' results. It was not built, because that tracepoint slows every system call of the machine.
-
-`brief_full_disk_truncates_task_file.sh` shows the brief fill, as an expected failure. A user's quota has no script, because the test machine's kernel has no quota format.
+Samples miss [a brief fill and a user's quota](brief_full_disk_truncates_task_file.md).

@@ -130,6 +130,11 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
                         image_->files->GetView().PrepareProcess(
                             image_->descriptor, options.has_private_writes, options.deadline));
   }
+  if (std::ranges::any_of(view_->plan,
+                          [](const auto& entry) { return entry.second.HasPrivateWrites(); })) {
+    FF_ASSIGN_OR_RETURN(failed_writes_,
+                        FailedWriteCounter::Attach(process_->GetNamespace().GetInitPid()));
+  }
   // No process may see the failed read. An init process that another kill has ended sends its
   // signals too late for that.
   const auto on_read_failure =
@@ -181,6 +186,7 @@ absl::Status RestoredProcess::VerifyInheritedState() const {
   absl::Status status = process_->CheckReopenedFiles();
   status.Update(memory_->DetectForeignCollapse());
   status.Update(GetView().layers.CheckDiskSpace());
+  status.Update(failed_writes_.CheckWrites(GetView().layers));
   if (status.ok()) return status;
   status = absl::AbortedError(status.message());  // Another attempt can succeed.
   if (on_paging_failure_) on_paging_failure_(status);

@@ -10,6 +10,7 @@
 
 #include "cluster/fork_image.h"
 #include "cluster/guest_process.h"
+#include "cluster/host/failed_write_counter.h"
 #include "cluster/resources/clone_cgroup.h"
 #include "cluster/resources/process_usage.h"
 #include "restore/clone_process.h"
@@ -101,6 +102,7 @@ class RestoredProcess {
 
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<ProcessView> view_ = std::make_shared<ProcessView>("");
+  FailedWriteCounter failed_writes_;
   std::function<void(absl::Status)> on_paging_failure_;
   std::atomic<ino_t> pid_namespace_inode_ = 0;
   bool has_collapse_filter_ = false;

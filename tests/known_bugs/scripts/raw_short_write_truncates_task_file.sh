@@ -1,12 +1,13 @@
 #!/bin/bash
 # Defect: the disk of data_directory is full between two of the daemon's samples, while a task writes a collected file
-#   and ignores the error. The job succeeds with a short file. A run has the defect only by chance.
+#   without the shim's write(2), as a static helper does, and ignores the short count.
+#   The job succeeds with a short file. A run has the defect only by chance.
 # Expected: the whole file, or a failure that names the full disk.
 # Symptom: size: expected 262144, actual \d+
 # Race: the fill must fall between two samples.
 . "$(dirname "$0")/../setup.sh" --hosts 2 --disk-mib 32 --set min_free_disk_mib=1
 cat >program.py <<'PYTHON'
-import contextlib, os, sys, time
+import contextlib, ctypes, os, sys, time
 
 open(sys.argv[1]).read()
 output_fd, filler_fd = (os.open(name, os.O_WRONLY | os.O_CREAT) for name in ("output", "filler"))
@@ -17,8 +18,7 @@ if os.environ.get("CONTROL") != "1":
     time.sleep(0.1)
     with contextlib.suppress(OSError):
         os.posix_fallocate(filler_fd, 0, free_bytes - (64 << 10))
-with contextlib.suppress(OSError):
-    os.write(output_fd, bytes(256 << 10))
+ctypes.CDLL(None).syscall(1, output_fd, bytes(256 << 10), 256 << 10)  # SYS_write
 os.ftruncate(filler_fd, max(os.fstat(filler_fd).st_size - (3 << 20), 0))
 os.ftruncate(filler_fd, 0)
 PYTHON

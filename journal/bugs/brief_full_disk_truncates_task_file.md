@@ -1,0 +1,28 @@
+# A brief fill or a user's quota truncated a task's file
+
+Found by a model that read [the earlier fix](full_disk_truncates_task_file.md), and then shown by a script.
+
+**Symptom.** The disk of `data_directory` was full between two samples. A task ignored the result of its write, and the job succeeded with a short file.
+
+**Cause.** The daemon knew only the free space. That shows neither a brief fill nor a user's quota.
+
+**Fix.** `FailedWriteCounter` attaches two inherited perf events on `raw_syscalls:sys_exit` to the init process of each clone or task that has private writes. The kernel counts the calls on files that return `ENOSPC` or
+`EDQUOT`, and the attempt fails at its next commit or exit. The script's write got only a short count, so the shim also writes the rest of a task's short `write`, `pwrite` or `writev` to a regular file.
+
+A file system for each task was rejected: the task can fill that as briefly.
+
+**Test.** `tests/files/test_failed_writes.py`. Both tests failed on the old code. The test machine's kernel has no format for user quotas, so an allocation beyond the size of a tmpfs stands for one.
+
+**Cost.** Measured with a loop of `getppid` on the test machine, which takes 206 ns without the tracepoint:
+
+| Subject | Cost |
+|---|---|
+| Any system call of the machine, until 30 to 60 s after its last such process | 100 ns |
+| A system call of a clone, with one event of the two | 260 ns |
+| The first such process after that idle time | 29 ms |
+| Each further process | 0.3 ms for each event |
+
+The count does not name the file system. So an attempt also fails after such an error on a shared one or `/dev/full`: always for a call on a path, and for a call on a descriptor if the process has private files.
+
+**Open.** Only samples show a short count that is never followed by another write, in a process without the shim (`raw_short_write_truncates_task_file.sh`), and the results of io_uring. A filter cannot compare a result with an
+argument. A kernel without the tracepoint has only the samples too, and the daemon logs that.
