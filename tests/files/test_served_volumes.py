@@ -72,6 +72,35 @@ def test_later_mount_gives_no_other_bytes(view, script, path):
     assert result == "old\n" or CHANGE_MESSAGE in result["failure"]
 
 
+def test_exchanged_volume_on_the_same_device_gives_no_other_bytes(view):
+    view.run_script(
+        "mkdir volume files; echo old >files/label; truncate -s 8M disk;"
+        "mkfs.ext4 -q -d files disk; offset=$(grep -aob old$ disk | head -1 | cut -d: -f1);"
+        "cp disk next; printf new | dd of=next bs=1 seek=$offset conv=notrunc status=none"
+    )
+    device = view.run_script("losetup --find --show disk").strip()
+    try:
+        prefix = format_mount_namespace(f"mount -r {device} volume")
+        with view.start_fork(prefix=prefix) as fork:
+            script = f"umount volume && cat next >{device} && mount -r {device} volume"
+            assert fork.evaluate(f"os.system({script!r})", member_id=0) == 0
+            assert fork.evaluate("Path('volume/label').read_text()", member_id=0) == "new\n"
+            result = fork.evaluate("Path('volume/label').read_text()")
+    finally:
+        view.run_script(f"losetup --detach {device}")
+    assert result == "old\n" or CHANGE_MESSAGE in str(result), result
+
+
+def test_volume_is_served_after_an_unrelated_mount(view):
+    view.run_script(
+        "mkdir volume files; echo old >files/label; truncate -s 8M disk; mkfs.ext4 -q -d files disk"
+    )
+    with view.start_fork(prefix=format_mount_namespace("mount disk volume")) as fork:
+        script = "mount -t tmpfs files files && mount -o remount,ro volume"
+        assert fork.evaluate(f"os.system({script!r})", member_id=0) == 0
+        assert fork.evaluate("Path('volume/label').read_text()") == "old\n"
+
+
 def test_swap_is_noticed_after_many_other_renames(view):
     rename_count = int(Path("/proc/sys/fs/fanotify/max_queued_events").read_text()) + 1000
     setup = f"""def swap_directory():
