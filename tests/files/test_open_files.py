@@ -141,6 +141,40 @@ def test_shared_memory_never_has_two_values(view, expression, expected):
         assert expected is None and SECOND_COPY_MESSAGE in result["failure"]
 
 
+NESTED_SETUP = """
+fd = os.open("journal", os.O_RDONLY)
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+with open("table") as file:
+    address = libc.mmap(None, 3, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+def run_in_nested_clone(expression):
+    with flockfork.fork(1, timeout=60, max_attempts=1) as nested:
+        if nested.is_clone:
+            nested.commit_result(eval(expression))
+        elif not nested.join_clones():
+            return nested.get_member(1).failure_reason
+    return nested.read_result(1).decode()
+"""
+
+
+@pytest.mark.parametrize(
+    "expression, expected",
+    [
+        ("Path('journal').read_bytes() + os.pread(fd, 9, 0) + map_object()[:]", "oldoldold"),
+        ("os.system('printf new >journal') or os.pread(fd, 9, 0)", None),
+        ("os.system('printf new 1<>table') or ctypes.string_at(address, 3)", None),
+        ("map_object().write(b'new') and inherited[:]", None),
+    ],
+    ids=["reads", "descriptor", "mapping", "shared-memory"],
+)
+def test_nested_clone_never_has_two_values_of_a_file(view, expression, expected):
+    view.run_script("printf old | tee journal table")
+    prefix = ["unshare", "-m", "sh", "-ec", 'mount -t tmpfs shm /dev/shm; exec "$@"', "sh"]
+    with view.start_fork(setup=SHARED_MEMORY_SETUP + NESTED_SETUP, prefix=prefix) as fork:
+        result = fork.evaluate(f"run_in_nested_clone({expression!r})")
+    if result != (expected or "new"):
+        assert expected is None and SECOND_COPY_MESSAGE in str(result), result
+
+
 def test_items_read_a_wal_database_that_their_parent_has_open(view):
     script = """import flockfork, sqlite3
 database = sqlite3.connect("genes.db")

@@ -9,6 +9,7 @@
 #include "cluster/launch/nested_capture.h"
 #include "cluster/placement/parent_history.h"
 #include "config/daemon_config.h"
+#include "restore/files/inherited_names.h"
 
 namespace flockfork {
 namespace {
@@ -81,6 +82,11 @@ absl::StatusOr<SharedCapturedImage> CaptureGuest(const ClusterContext& context,
   image->summary = request.summary;
   image->summary.platform = snapshot->GetDescriptor().platform();
   image->descriptor = {snapshot, &snapshot->GetDescriptor()};
+  if (request.enclosing_attempt != nullptr) {
+    const auto descriptor = std::make_shared<proto::Descriptor>(snapshot->GetDescriptor());
+    CopyInheritedNames(request.enclosing_attempt->GetDescriptor(), *descriptor);
+    image->descriptor = descriptor;
+  }
   image->file_roots = snapshot->GetFileRoots();
   image->pages = snapshot;
   image->is_source_lost = [origins = snapshot->GetOrigins()] {
