@@ -91,7 +91,7 @@ def test_shell_of_libc_is_checked_without_the_shim(shared_pool, tmp_path, call):
 libc = ctypes.CDLL(None)
 libc.popen.restype, libc.pclose.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
 del os.environ["LD_PRELOAD"]
-os.environ["LD_UNUSED"] = "it's"
+os.environ["LD_UNUSED"] = os.environ["LD_NO.SHELL_NAME"] = "it's"
 for command in (b'echo "$LD_UNUSED" >written', b"md5sum " + os.fsencode(sys.argv[1])):
     {call}"""
     command = ["sh", "-c", '"$@" $0; cat $0', "{}", sys.executable, "-c", script]

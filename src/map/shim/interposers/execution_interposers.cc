@@ -1,8 +1,10 @@
 // The libc functions that execute a program, which may not load the shim.
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <spawn.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdarg>
 #include <cstdio>
@@ -58,6 +60,13 @@ std::string QuoteWord(absl::string_view word) {
   return absl::StrCat("'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}), "'");
 }
 
+// The shell exits at `unset` or `export` with another name, which the dynamic linker ignores.
+bool HasShellName(absl::string_view entry) {
+  return std::ranges::all_of(entry.substr(0, entry.find('=')), [](char character) {
+    return absl::ascii_isalnum(character) || character == '_';
+  });
+}
+
 // system(3) and popen(3) start their shell without posix_spawn's symbol. If that shell lacks the
 // shim, this returns a command with which it executes another under flockfork-trace.
 std::optional<std::string> InterceptShellCommand(const char* command) {
@@ -71,13 +80,14 @@ std::optional<std::string> InterceptShellCommand(const char* command) {
   std::string script;
   for (Strings entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
     const absl::string_view text = *entry;
-    if (!tracer_command::AffectsTracer(*entry)) continue;
+    if (!tracer_command::AffectsTracer(*entry) || !HasShellName(text)) continue;
     absl::StrAppend(&script, "unset ", QuoteWord(text.substr(0, text.find('='))), "; ");
   }
   for (; *environment != nullptr; ++environment) {
     const std::string_view entry = *environment;
-    if (entry.starts_with(tracer_command::kVariablePrefix) ||
-        tracer_command::AffectsTracer(entry)) {
+    if ((entry.starts_with(tracer_command::kVariablePrefix) ||
+         tracer_command::AffectsTracer(entry)) &&
+        HasShellName(*environment)) {
       absl::StrAppend(&script, "export ", QuoteWord(*environment), "; ");
     }
   }
