@@ -26,11 +26,7 @@ The last connection copies the log into the database even if it has only read, s
 
 Opening `__pycache__/NAME.*.pyc` also logs `NAME.py`.
 
-## Not fixed
-
-Another process's change during the load is still missed for any other file that the program has opened for writing, such as with mode `r+`, and for a database that
-the program itself has changed. Writes through stdio and mappings are invisible to the shim. The version at `close` would not do either: duplicates, mappings and
-children outlive it, and each mistake would refuse every job of that parent. `writable_file_changes_during_load.sh` shows it, as an expected failure.
+Other files that are open for writing have [a fix of their own](writable_file_changes_during_load.md).
 
 ## Cost
 

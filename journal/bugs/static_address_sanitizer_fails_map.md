@@ -10,5 +10,5 @@ Found by a tester (a model), area `rmemory`. It is a regression from [shim_libra
 
 **Test.** `test_program_can_contain_its_address_sanitizer`, seen to fail on the old code.
 
-**Open** (`static_leak_check_fails_map`, found by a tester (a model), area `rmap`; in 0.4.0 too). With the default leak check, such a program fails for
-allocations that the shim keeps in each task. Nothing was built. The test above sets `detect_leaks=0`.
+A tester (a model), area `rmap`, found that such a program also failed its default leak check, as in 0.4.0 (`static_leak_check_fails_map`). The shim dropped its only pointer to the task's
+fork handle, and now keeps it. The test above no longer sets `detect_leaks=0`.

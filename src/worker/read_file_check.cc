@@ -219,8 +219,13 @@ absl::StatusOr<std::string> ListReadFiles(int log_fd, int64_t start_time_ns) {
     if (IsVolatilePath(path)) return;
     if (entry.access == FileAccess::kLinkResolution)
       links.emplace(path, text.substr(path_length + 1));
-    paths_by_access[entry.access].insert(path);
-    if (entry.access != FileAccess::kRead) return;
+    const bool is_change = entry.access == FileAccess::kPrivateCopy && IsCoordinationFile(path);
+    paths_by_access[is_change ? FileAccess::kChange : entry.access].insert(path);
+    // Only the reads before the copy are of the original.
+    if (entry.access != FileAccess::kRead ||
+        paths_by_access[FileAccess::kPrivateCopy].contains(path)) {
+      return;
+    }
     reads[{path, entry.version.inode, entry.version.size_bytes, entry.modification_time_ns}] =
         entry;
   }));

@@ -38,9 +38,10 @@ def run_script(script, directory):
     subprocess.run(["sh", "-ec", script], cwd=directory, check=True)
 
 
-def run_job_with_change(pool, directory, expression, setup, change):
+def run_job_with_change(pool, directory, expression, setup, change, options=()):
     run_script(f"mkdir data; {setup}", directory)
-    job = pool.start_command(*MAP, "--input=-", "--", *format_program(expression), cwd=directory)
+    arguments = [*MAP, *options, "--input=-", "--", *format_program(expression)]
+    job = pool.start_command(*arguments, cwd=directory)
     job.stdin.write(READ_TEXT)
     job.stdin.flush()
     assert job.stdout.readline()
@@ -88,6 +89,19 @@ def run_job_with_change(pool, directory, expression, setup, change):
 def test_change_between_tasks_fails_the_job(shared_pool, tmp_path, expression, setup, change):
     exit_status, errors = run_job_with_change(shared_pool, tmp_path, expression, setup, change)
     assert exit_status == 1 and "data/label" in errors and "changed during the job" in errors
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_file_that_tasks_open_for_update_is_compared(shared_pool, tmp_path, is_replaced):
+    expression = """__import__('sqlite3').connect('data/label').execute('SELECT 1 FROM a'),
+        os.system('echo x 1<>data/own'), open('data/own').read()"""
+    create = "sqlite3 next 'PRAGMA journal_mode=wal; CREATE TABLE a(b)'; mv next data/label"
+    setup, change = f"{create}; echo old >data/own", create if is_replaced else ":"
+    exit_status, errors = run_job_with_change(
+        shared_pool, tmp_path, expression, setup, change, ["--collect-directory=parts"]
+    )
+    assert exit_status == is_replaced, errors
+    assert is_replaced == ("data/label" in errors and "changed during the job" in errors)
 
 
 def test_logs_locks_and_own_files_fail_no_job(shared_pool, tmp_path):

@@ -137,7 +137,6 @@ int main(int argc, char** argv) {
 
 def test_program_can_contain_its_address_sanitizer(shared_pool, tmp_path):
     source = """#include <stdio.h>
-const char* __asan_default_options(void) { return "detect_leaks=0"; }
 int main(int argument_count, char** arguments) {
   FILE* input = fopen(arguments[1], "r");
   for (int byte; (byte = fgetc(input)) != EOF;) putchar(byte);

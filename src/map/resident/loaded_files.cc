@@ -68,6 +68,7 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
   OwnChanges later_changes;
   OwnChanges detached_files;
   std::map<std::string, std::pair<FileVersion, bool>> first_reads;
+  std::map<std::pair<uint64_t, uint64_t>, int> unwritten_stream_counts;
   for (; !entries.empty(); entries.pop_back()) {
     const auto& [entry, text] = entries.back();
     const std::string path = text.substr(0, text.find('\0'));
@@ -79,6 +80,12 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
       // The program has created this output, and so has loaded nothing from it.
       if (entry.version == FileVersion() && detached_files.AffectsPath(path))
         first_reads.erase(path);
+    } else if (entry.access == FileAccess::kUnwrittenStreamClose) {
+      ++unwritten_stream_counts[{entry.device, entry.version.inode}];
+    } else if (entry.access == FileAccess::kStreamOpen) {
+      if (--unwritten_stream_counts[{entry.device, entry.version.inode}] < 0) {
+        later_changes.AddChange(entry, path);
+      }
     } else if (entry.access == FileAccess::kDetachment) {
       detached_files.AddChange(entry, path);
     } else if (entry.access == FileAccess::kRead) {

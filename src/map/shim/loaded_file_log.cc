@@ -128,7 +128,9 @@ void StartTaskLog(int log_fd) {
 }
 
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path) {
-  if (access >= FileAccess::kSuccessfulLookup) return LogLookup(access, directory_fd, path);
+  if (access >= FileAccess::kSuccessfulLookup && access <= FileAccess::kListing) {
+    return LogLookup(access, directory_fd, path);
+  }
   if (!HasFileLog()) return absl::OkStatus();
   const PrivateHeapScope private_heap;
   struct stat status {};
@@ -159,6 +161,24 @@ absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path
                      text);
 }
 
+absl::Status LogDescriptorAccess(FileAccess access, int fd) {
+  const PrivateHeapScope private_heap;
+  return LogFileAccess(access, AT_FDCWD, GetDescriptorTarget(fd).c_str());
+}
+
+absl::Status LogInheritedFiles() {
+  if (!HasResidentLog()) return absl::OkStatus();
+  const PrivateHeapScope private_heap;
+  for (const int fd : ListDescriptors().value_or(std::vector<int>())) {
+    struct stat status {};
+    if ((fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDWR && fstat(fd, &status) == 0 &&
+        S_ISREG(status.st_mode) && status.st_nlink > 0) {
+      FF_RETURN_IF_ERROR(LogDescriptorAccess(FileAccess::kChange, fd));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) {
     if ((flags & O_PATH) == 0) {
@@ -171,6 +191,13 @@ absl::Status LogFileOpen(int directory_fd, const char* path, int flags) {
     FF_RETURN_IF_ERROR(LogPythonSource(directory_fd, path));
   }
   if ((flags & O_ACCMODE) == O_RDONLY) return absl::OkStatus();
+  // SQLite tries such an open even if it only reads.
+  struct stat status {};
+  if ((flags & (O_ACCMODE | O_TRUNC | O_EXCL | O_APPEND)) == O_RDWR && GetTaskPid() != 0 &&
+      fstatat(directory_fd, path, &status, /*flags=*/0) == 0 && status.st_size > 0) {
+    if (faccessat(directory_fd, path, W_OK, AT_EACCESS) != 0) return absl::OkStatus();
+    return LogFileAccess(FileAccess::kPrivateCopy, directory_fd, path);
+  }
   return LogFileAccess(FileAccess::kChange, directory_fd, path);
 }
 

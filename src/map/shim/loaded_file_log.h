@@ -22,6 +22,13 @@ void StartTaskLog(int log_fd);
 // Logs an access that is about to happen, if the process has a log and that needs it.
 absl::Status LogFileAccess(FileAccess access, int directory_fd, const char* path);
 
+// LogFileAccess for the file of `fd`.
+absl::Status LogDescriptorAccess(FileAccess access, int fd);
+
+// Logs a change for each inherited descriptor that map/shim/writable_files.h can have watched in
+// the previous program.
+absl::Status LogInheritedFiles();
+
 // LogFileAccess for openat(2).
 absl::Status LogFileOpen(int directory_fd, const char* path, int flags);
 

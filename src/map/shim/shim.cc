@@ -34,6 +34,7 @@
 #include "map/shim/substitute_guard.h"
 #include "map/shim/suspended_parent.h"
 #include "map/shim/worker_execution.h"
+#include "map/shim/writable_files.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/substitute_errors.h"
 #include "protocol/view_inode.h"
@@ -79,6 +80,7 @@ Shim::Shim(ShimConfig config) : config_(std::move(config)), clone_pid_(FindClone
   });
   was_stdout_redirected_at_start_ = IsStdoutRedirected();
   if (clone_pid_ != 0) ExitIfFailed(LogLoadedModules(/*is_at_start=*/true));
+  ExitIfFailed(LogInheritedFiles());
   if (!has_input_argument_ || clone_pid_ != 0) return;
   RecordLauncherDescriptors();
   // CheckSandbox would refuse a Go launcher for its flockfork-trace.
@@ -127,7 +129,9 @@ std::optional<int> Shim::InterceptOpen(int directory_fd, const char* path, int f
   if (!fd->IsValid()) {
     if (clone_pid_ == 0) UpdateIndexId(directory_fd, path, flags);
     CheckPath(directory_fd, path, (flags & O_ACCMODE) != O_RDONLY);
-    if (!is_forking_) ExitIfFailed(LogInterposedOpen(directory_fd, path, flags));
+    if (is_forking_) return std::nullopt;
+    const bool is_watched = WatchWritableFile(directory_fd, path, flags);
+    ExitIfFailed(LogInterposedOpen(directory_fd, path, is_watched ? flags & ~O_ACCMODE : flags));
     return std::nullopt;
   }
   if ((flags & O_CLOEXEC) == 0) fcntl(fd->Get(), F_SETFD, 0);
@@ -170,6 +174,10 @@ void Shim::InterceptAccess(FileAccess access, int directory_fd, const char* path
 
 void Shim::InterceptWrite(int fd) {
   if (!is_forking_) ExitIfFailed(LogDatabaseWrite(fd));
+}
+
+void Shim::InterceptDescriptorAccess(FileAccess access, int fd) {
+  if (!is_forking_) ExitIfFailed(LogDescriptorAccess(access, fd));
 }
 
 void Shim::InterceptMakeDirectory(int directory_fd, const char* path) {
@@ -345,6 +353,9 @@ absl::Status Shim::ForkProgram() {
 
 absl::Status Shim::PrepareTaskProcess(ff_cluster* cluster) {
   RetainInheritedBlocks();
+  // The leak check of a sanitizer must find the handle.
+  [[maybe_unused]] static ff_cluster* volatile retained_cluster = nullptr;
+  retained_cluster = cluster;
   clone_pid_ = getpid();
   MarkProcessAsClone();
   ReseedPythonTemporaryNames();

@@ -44,6 +44,8 @@ class Shim {
 
   // Called before each pwrite(2) to `fd`, if HasOpenedDatabase.
   void InterceptWrite(int fd);
+  // Called for a file of map/shim/writable_files.h.
+  void InterceptDescriptorAccess(FileAccess access, int fd);
 
   // Called before an access other than an open.
   void InterceptAccess(FileAccess access, int directory_fd, const char* path);

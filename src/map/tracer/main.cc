@@ -9,6 +9,7 @@
 
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
+#include "map/shim/loaded_file_log.h"
 #include "map/tracer/traced_call.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
@@ -110,6 +111,7 @@ int main(int argc, char** argv) {
   for (const absl::string_view size : absl::StrSplit(argv[2], ',')) {
     options.input_sizes.push_back(static_cast<int64_t>(flockfork::ParseNumber(size)));
   }
+  flockfork::LogInheritedFiles().IgnoreError();
   flockfork::StartTracer(options);
   execve(argv[3], argv + 4, flockfork::RestoreEnvironment().data());
   flockfork::map_protocol::PrintError(flockfork::MakeErrnoError("cannot execute %s", argv[3]));

@@ -41,6 +41,10 @@ enum class FileAccess : uint32_t {
   kSuccessfulLookup,
   kFailedLookup,  // The path does not exist.
   kListing,
+  // Only before the fork point. The open of a stream with "+" is a change without such a close.
+  kStreamOpen,
+  kUnwrittenStreamClose,
+  kPrivateCopy,  // Only in a task: an open for reading and writing, which copies an existing file.
 };
 
 struct FileLogEntry {

@@ -12,6 +12,7 @@
 #include "map/shim/runtime/shim_thread.h"
 #include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
+#include "map/shim/writable_files.h"
 
 namespace flockfork {
 
@@ -120,8 +121,10 @@ FILE* InterposeOpenStream(const char* path, const char* mode) {
   static auto* const next_fopen = FindNextDefinition<FILE*(const char*, const char*)>("fopen");
   const int flags = ParseStreamMode(mode);
   const std::optional<int> fd = InterceptOpen(AT_FDCWD, path, flags);
-  if (!fd.has_value())
-    return OpenWithRestart(AT_FDCWD, path, [=] { return next_fopen(path, mode); });
+  if (!fd.has_value()) {
+    return RecordStreamOpen(OpenWithRestart(AT_FDCWD, path, [=] { return next_fopen(path, mode); }),
+                            mode);
+  }
   bool is_placeholder = false;
   CallShim([&](Shim& shim) { is_placeholder = shim.IsPlaceholder(*fd); });
   if (is_placeholder) return OpenPlaceholderStream(*fd);
@@ -132,7 +135,7 @@ FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream) {
   static auto* const next_freopen =
       FindNextDefinition<FILE*(const char*, const char*, FILE*)>("freopen");
   const UniqueFd fd(InterceptOpen(AT_FDCWD, path, ParseStreamMode(mode)).value_or(-1));
-  if (!fd.IsValid()) return next_freopen(path, mode, stream);
+  if (!fd.IsValid()) return RecordStreamOpen(next_freopen(path, mode, stream), mode);
   if (next_freopen("/dev/null", mode, stream) == nullptr) return nullptr;
   return ReplaceDescriptor(fileno(stream), fd.Get()).ok() ? stream : nullptr;
 }

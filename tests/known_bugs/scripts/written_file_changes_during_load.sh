@@ -1,15 +1,17 @@
 #!/bin/bash
-# Defect: an attached parent opens its table with mode r+ and only reads it. Another process rewrites the table before
-#   the fork point. Jobs succeed with the earlier contents.
-# Expected: the job is refused, as for a file that the program has opened for reading.
+# Defect: an attached parent reads its table and appends to it. Another process rewrites the table before the fork
+#   point. Jobs succeed with the earlier contents.
+# Expected: the job is refused, as for a file that the program only reads.
 # Symptom: label: expected new, actual old
 . "$(dirname "$0")/../setup.sh" --hosts 2
 echo old >table || exit 2
 cat >program.py <<'PYTHON'
 import os, sys, time
 
-with open("table", "r" if os.environ.get("CONTROL") == "1" else "r+") as table:
+with open("table", "r+") as table:
     label = table.read()
+    if os.environ.get("CONTROL") != "1":
+        table.write("\n")
 print("loaded", file=sys.stderr, flush=True)
 while not os.path.exists("changed"):
     time.sleep(0.02)

@@ -1,0 +1,18 @@
+# A resident parent missed a change of a file that it had opened for writing
+
+Found by a model that read [the fix for SQLite](resident_parent_misses_database_commit.md), and then shown by a script.
+
+**Symptom.** A program read its table with mode `r+`. Another process rewrote it before the fork point, and jobs succeeded with the old contents.
+
+**Cause.** An open for writing counted as the program's own change, so the version at the fork point was adopted.
+
+**Fix.** For an existing file, the shim logs the change only when the descriptor is used for one: by the functions of `write_interposers.cc`, a writable shared mapping, `fdopen`, a duplicate on a standard stream, or its
+inheritance by another program. glibc's writes of a stream cannot be interposed, but advance its `_cur_column`. The open of a stream is a change unless its `fclose` finds that field untouched.
+
+**Test.** `tests/map/test_resident_writable_files.py`. The four cases of another process's change failed on the old code. `test_own_writes_do_not_count` has 24 ways to write.
+
+**Cost.** One `fstat` for each write before the fork point, once such a file was opened. A program that changes a file that it has read only through io_uring, POSIX AIO, `dprintf` or a raw system call
+now gets its jobs refused, as if another process had.
+
+**Open** for a file that the program may have written too, which includes the uses above, a stream that is open at the fork point, `O_NOFOLLOW` and a helper without the shim: `written_file_changes_during_load.sh`.
+A version does not name its writer. fanotify does, but only to root, and not for another client of a file server.
