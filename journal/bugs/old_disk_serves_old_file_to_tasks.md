@@ -25,5 +25,9 @@ failure from a reviewer, a model). The view cannot tell that copy from a read, a
 | The versions of all files | A walk of 262,000 files took 9 s, and a data volume has many more |
 | The generation of Btrfs, or ext4's written bytes | The old copy's counter passes the recorded value after some use |
 | A marker that each capture writes to each volume | Changes the users' volumes, and is impossible on a read-only mount |
+| A marker in `data_directory` | Shows only an old copy of that disk. A restored `data_directory` beside intact volumes would end each detached parent of the host |
+| Refuse every file that the image lacks after a new mount | Fails the ordinary reboot |
 
-Without a write, the origin's answers for such a file are those of a disk on which it was never changed.
+**No fix exists** that neither writes to the volume nor reads all of it. Take two histories with one old copy. In the first, file F is overwritten in place after the copy. In the second, another file G is,
+and the old copy has the right F. A capture that reads neither inode records the same in both, counters of the volume included, and the returned disks are equal. A task that reads F must fail in the first
+and may succeed in the second. Failing in both needs evidence of the rollback itself, and the only changed state is that unread inode and counters that later use of the disk overtakes.

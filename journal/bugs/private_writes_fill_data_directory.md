@@ -25,8 +25,7 @@ on a nearly empty disk. The rate is now the lower of two samples, and its share 
 **Cost.** Beside another parent's clones, a writer fails 64 MiB earlier than before, and a fast one up to 320 MiB.
 
 **Open.** This samples. A single large `fallocate`, a disk without free inodes, or a stall of the daemon's thread can still fill the disk first. The other attempts then
-restart, as before. That is by reading: on the local pool's tmpfs, an allocation is no faster than a write.
+restart, as before. `allocation_fails_clone_of_other_user.sh` shows the first two on ext4, as an expected failure; on the local pool's tmpfs, an allocation is no faster than a write.
+Only a limit in the kernel precedes a `fallocate`, and the options above have none. [The count of failed calls](brief_full_disk_truncates_task_file.md) cannot excuse the other attempts, since it misses a short write.
 
 **Test.** `test_writer_that_fills_the_disk_fails_no_other_clone`, with a named and an unlinked file. Both failed on the old code.
-
-An attempt to show the remaining case failed: in three runs with one `fallocate` of 485 MiB on a disk of 500, and three with all but 1 MiB of the free space, the other user's clone committed.

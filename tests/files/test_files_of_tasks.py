@@ -86,6 +86,13 @@ def test_static_helper_uses_and_deletes_collected_files(view):
     assert view.run_script("ls job; ls parts/*; cat parts/*/*") == "listing\ncopy\nlisting\n"
 
 
+def test_file_that_is_created_only_for_reading_is_collected(view):
+    view.run_script(SETUP)
+    program = format_program("os.open('marker', os.O_RDONLY | os.O_CREAT)")
+    view.run_flockfork(*MAP, *OPTIONS, "--collect-directory=parts", "--", *program, "{}")
+    assert view.run_script("ls parts/*") == "marker\n"
+
+
 def test_task_that_ignores_a_full_disk_fails(run_pool):
     with run_view_pool(run_pool, 3, disk_mib=300) as view:
         view.run_script(SETUP)
