@@ -15,6 +15,19 @@ names = open(sys.argv[1]).read().split()[::2]
 label = open(sys.argv[2]).read().split()[0]
 for name in names:
     print(name, label)"""
+# Prints SAM records with the label. The last task reads no label, and waits for the file `release`.
+SORT_SCRIPT = """import contextlib, os, sys, time
+names = [name[1:] for name in open(sys.argv[1]).read().split()[::2]]
+is_last = sys.argv[2] in names
+label = "old" if is_last else open("label").read()
+print("@SQ\\tSN:c\\tLN:100000")
+for name in names:
+    print(name, 0, "c", 1, 60, "1M", "*", 0, 0, "A", "I", f"XV:Z:{label}", sep="\\t")
+with contextlib.suppress(FileExistsError):  # A task cannot create a regular file here.
+    os.mkfifo(f"progress/{names[0]}.{len(names)}")
+time.sleep(0.2)
+while is_last and not os.path.exists("release"):
+    time.sleep(0.05)"""
 MAP = ["map", "--allow-split-dependence", "--fork-timeout-ms=60000", "--output=-"]
 READ_COUNT = 3000
 READ_TEXT = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(READ_COUNT))
@@ -118,6 +131,27 @@ except flockfork.FlockforkError as error:
         view.pool.inject_fault("host0", "restart")
         output = parent.communicate(timeout=120)[0]
     assert output == "old\n" or ("old.log" not in script and "has changed" in output)
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_task_that_is_computed_again_is_compared(create_pool, tmp_path, is_replaced):
+    pool, progress_path = create_pool(4), tmp_path / "progress"
+    (tmp_path / "reads.fa").write_text(READ_TEXT)
+    replace_label(tmp_path / "label", "old")
+    progress_path.mkdir()
+    job = pool.start_command(
+        *MAP[:-1], "--clones=3", "--input=reads.fa", "--sort", "--output=out.bam", "--",
+        sys.executable, "-c", SORT_SCRIPT, "{}", f"read{READ_COUNT - 1}", cwd=tmp_path,
+    )
+    wait_until(lambda: sum(int(path.suffix[1:]) for path in progress_path.iterdir()) == READ_COUNT)
+    time.sleep(1)  # The old outputs should be consumed by now, which no interface shows.
+    replace_label(tmp_path / ("label" if is_replaced else "log"), "new")
+    pool.inject_fault("host1,host2", "kill")
+    (tmp_path / "release").touch()
+    errors = job.communicate(timeout=120)[1]
+    assert job.returncode == int(is_replaced), errors
+    assert (tmp_path / "out.bam").exists() != is_replaced
+    assert is_replaced == ("label after the fork point, and that file has changed" in errors)
 
 
 def test_detached_parent_gets_no_later_shared_file(separate_view, export_directory):

@@ -230,7 +230,7 @@ def sort_with_changed_alignments_after_loss(pool, job, is_vouched):
     job.command[-2] = rule + ALIGNER_SCRIPT
 
     def inject_fault():
-        (job.directory / "shift").write_text("1\n")
+        (job.directory / "shift").mkdir()  # A new regular file would fail the job.
         pool.inject_fault("host2", "kill")
 
     return sort_with_fault_in_merge(pool, job, inject_fault, is_vouched=is_vouched)
@@ -281,7 +281,7 @@ def test_stream_survives_loss_of_a_host_if_the_sample_shows_no_variation(create_
     pool = create_pool(CLONE_COUNT + 1)
     job = create_job(tmp_path, padding_bytes=2048)
     wait_for_exit(sort_with_changed_alignments_after_loss(pool, job, is_vouched=False))
-    (tmp_path / "shift").unlink()
+    (tmp_path / "shift").rmdir()
     assert_equals_samtools(job)
 
 
@@ -330,7 +330,7 @@ def test_corrupt_run_is_recomputed(create_pool, tmp_path, part):
 
 def test_output_file_is_written_again_after_different_alignments(create_pool, tmp_path):
     def change_alignments_and_corrupt_last_block(fd, frame_offset):
-        (tmp_path / "shift").write_text("1\n")
+        (tmp_path / "shift").mkdir()  # A new regular file would fail the job.
         # Only a late range reads the last frame of the first run.
         os.pwrite(fd, bytes(8), os.fstat(fd).st_size - 8)
 

@@ -111,7 +111,8 @@ absl::Status CommandJobIo::ConfigureTasks() {
   }
   queue_.SetProgram(*parent_, program_.batch_base_count());
   output_driver_ = new OutputDriver(SelectOutputOptions(), queue_, state_, encoding_, *output_,
-                                    std::bind_front(&CommandJobIo::ConsumeTask, this));
+                                    std::bind_front(&CommandJobIo::ConsumeTask, this),
+                                    std::bind_front(&CommandJobIo::CheckTask, this));
   return absl::OkStatus();
 }
 
@@ -180,12 +181,17 @@ absl::Status CommandJobIo::WaitForOutput() {
   return output_->GetStream() != nullptr ? output_->GetStream()->FlushSpool() : absl::OkStatus();
 }
 
-absl::Status CommandJobIo::ConsumeTask(size_t task_index, const TaskOutput& task) {
+absl::Status CommandJobIo::CheckTask(const TaskOutput& task) {
   if (task.has_second_pass && has_several_tasks_ && !options_.allow_split_dependence &&
       !program_.second_pass_error().empty()) {
     return absl::FailedPreconditionError(program_.second_pass_error());
   }
-  FF_RETURN_IF_ERROR(read_file_versions_.AddTask(task.read_files, program_));
+  const absl::MutexLock lock(&read_file_mutex_);
+  return read_file_versions_.AddTask(task.read_files, program_);
+}
+
+absl::Status CommandJobIo::ConsumeTask(size_t task_index, const TaskOutput& task) {
+  FF_RETURN_IF_ERROR(CheckTask(task));
   const bool is_repeat = task_index < state_.ReadValue(&JobProgress::written_task_count);
   if (is_repeat && task_index == 0) {
     FF_RETURN_IF_ERROR(merged_files_.RestartMerge());
@@ -224,10 +230,10 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
   options_.recorder->RecordUsage(state_.ReadValue(CountWrittenReads),
                                  state_.ReadValue(ComputeJobUsage).cpu_us);
   FF_RETURN_IF_ERROR(options_.recorder->WaitForCommitPermit());
-  // A wrapper that continues must find the merged files.
+  // A wrapper that continues must find the merged files, and can delete the input.
   const bool is_early =
       program_.has_wrapper() && !program_.is_resident() && !options_.has_aligner_wrapper;
-  if (is_early && merged_files_.HasFiles()) FF_RETURN_IF_ERROR(output_->FlushOutput());
+  if (is_early) FF_RETURN_IF_ERROR(output_->FlushOutput());
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   const auto stage_file = [&](OutputFile& file, bool keeps_earlier_file) {
     return is_early ? output_->PublishEarlyFile(file)

@@ -83,6 +83,7 @@ class CommandJobIo final : public JobIo {
   absl::Status RunSamples();
   absl::Status SubmitTasks();
   absl::Status WaitForOutput();
+  absl::Status CheckTask(const TaskOutput& task);
   absl::Status ConsumeTask(size_t task_index, const TaskOutput& task);
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file);
   absl::StatusOr<bool> CommitMergedFiles();
@@ -110,7 +111,8 @@ class CommandJobIo final : public JobIo {
   JobInput input_{options_, queue_};
   PipelineGuard pipeline_guard_{client_, state_};
   SplitCheckResult split_check_;
-  ReadFileVersions read_file_versions_;
+  absl::Mutex read_file_mutex_;
+  ReadFileVersions read_file_versions_ ABSL_GUARDED_BY(read_file_mutex_);
   std::atomic<bool> has_several_tasks_ = false;
   SideEffects side_effects_;
 };

@@ -47,13 +47,14 @@ proto::TaskSummary::Failure DescribeWriteFailure(const absl::Status& error,
 
 OutputDriver::OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
                            OutputEncoding& encoding, OutputSink& sink,
-                           OutputAssembler::TaskConsumer consume_task)
+                           OutputAssembler::TaskConsumer consume_task, TaskChecker check_task)
     : is_sorted_(options.is_sorted),
       max_clone_count_(options.clone_count),
       queue_(queue),
       state_(state),
       sink_(sink),
       assembler_(encoding, sink, std::move(consume_task)),
+      check_task_(std::move(check_task)),
       controller_(options, *this) {
   proto::ReadPolicy policy;
   policy.set_timeout_ms(LossTracker::kInitialTimeoutMs);
@@ -219,8 +220,12 @@ void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallba
         "disks of the clones' hosts and the links between them\n",
         is_sorted_ ? "sorted runs" : "outputs", ++max_silent_loss_count_);
   }
-  const TaskCallback handle_task =
-      MakeTaskCallback("the task for " + DescribeTask(task_index), std::move(on_finish));
+  const TaskCallback handle_task = MakeTaskCallback("the task for " + DescribeTask(task_index),
+                                                    [=, this](SharedSummary summary) {
+                                                      if (!is_repeat || summary->has_failure())
+                                                        return on_finish(std::move(summary));
+                                                      CheckRepeatedTask(summary, on_finish);
+                                                    });
   queue_.SubmitTask({TaskKind::kAlign, /*is_urgent=*/is_repeat}, payloads_[task_index],
                     [=, this](ReceivedTask task) {
                       state_.UpdateValue([&](JobProgress& progress) {
@@ -233,6 +238,29 @@ void OutputDriver::RunAlignTask(size_t task_index, bool is_repeat, SummaryCallba
                       });
                       handle_task(std::move(task));
                     });
+}
+
+// The assembler consumes only one run of a task, and a later run can replace its output.
+void OutputDriver::CheckRepeatedTask(const SharedSummary& summary,
+                                     const SummaryCallback& on_finish) {
+  StartThread([=, this, on_loss = controller_.StartProbe()]() -> absl::Status {
+    absl::StatusOr<std::string> bytes;
+    const auto load_details = [&](const JobFileReadOptions& options) {
+      return (bytes = LoadBytes(summary->details(), client_, options)).status();
+    };
+    FF_ASSIGN_OR_RETURN(const SharedSummary report, TryRead(load_details));
+    if (report != nullptr) {
+      HandleEvent([&] {
+        on_loss(report);
+        on_finish(report);
+      });
+      return absl::OkStatus();
+    }
+    FF_ASSIGN_OR_RETURN(const TaskOutput details, ParseTaskOutput(*bytes));
+    FF_RETURN_IF_ERROR(check_task_(details));
+    HandleEvent([&] { on_finish(summary); });
+    return absl::OkStatus();
+  });
 }
 
 void OutputDriver::RunPartitionTask(proto::PartitionRequest request, SummaryCallback on_finish) {

@@ -10,9 +10,13 @@ namespace flockfork {
 // It must never be destroyed. Thread-safe.
 class OutputDriver final : private OutputIo {
  public:
+  // Gets the details of a repeated alignment task before its output is used. Calls can overlap
+  // with each other and with the TaskConsumer.
+  using TaskChecker = std::function<absl::Status(const TaskOutput& details)>;
+
   OutputDriver(const OutputOptions& options, JobQueue& queue, JobState& state,
                OutputEncoding& encoding, OutputSink& sink,
-               OutputAssembler::TaskConsumer consume_task);
+               OutputAssembler::TaskConsumer consume_task, TaskChecker check_task);
 
   // Takes the alignment tasks in their order. Waits while too many are unfinished or unwritten.
   absl::Status AddTask(InputTask task);
@@ -47,6 +51,8 @@ class OutputDriver final : private OutputIo {
   void StartThread(std::function<absl::Status()> operation);
   // `description` names the task in its error.
   TaskCallback MakeTaskCallback(std::string description, SummaryCallback on_finish);
+  // Calls `on_finish` with `summary`, or with the failure to load the details for check_task_.
+  void CheckRepeatedTask(const SharedSummary& summary, const SummaryCallback& on_finish);
   // Returns null if `read_files` succeeds, or else the summary that names the lost files.
   absl::StatusOr<SharedSummary> TryRead(const FileReader& read_files);
   // Gives up the worker of `report`. Fails if all clones of the job have had a full disk.
@@ -62,6 +68,7 @@ class OutputDriver final : private OutputIo {
   OutputSink& sink_;
   const JobFileClient client_ = queue_.GetStorage().GetLease().GetClient();
   OutputAssembler assembler_;
+  const TaskChecker check_task_;
   std::atomic<Duration> read_timeout_;
 
   // Guards the rest. The controller calls the methods of OutputIo with it.
