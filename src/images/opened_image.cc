@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/status.h"
+#include "images/description_migration.h"
 #include "images/image_files.h"
 #include "paging/stored/image_file.h"
 #include "protocol/image_interface.h"
@@ -83,7 +84,9 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
   image->pages = reader;
   const auto files = std::make_shared<ImageFiles>(context, record.image_id(), startup_files);
   image->stored_files = files;
-  return OpenedImage{record.image_id(), image, data.program_description(),
+  return OpenedImage{record.image_id(), image,
+                     MigrateProgramDescription(data.program_description(),
+                                               startup_files.setup().fork_time_ns(), *descriptor),
                      data.default_clone_hosts(), files};
 }
 

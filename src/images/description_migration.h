@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "proto/descriptor.pb.h"
+
+namespace flockfork {
+
+// Returns the serialized ProgramDescription of a stored image with the time and the machine of its
+// capture, which an image from before 0.6.0 has only in its files' setup and in its mounts.
+std::string MigrateProgramDescription(const std::string& description, int64_t fork_time_ns,
+                                      const proto::Descriptor& descriptor);
+
+}  // namespace flockfork
