@@ -208,3 +208,25 @@ with tempfile.TemporaryDirectory() as directory:
     job.run_map(shared_pool, "--max-attempts=1")
     assert job.output_path.read_text() == "".join(READS[0]).replace("A", "N")
     assert not list(temporary_directory.iterdir())
+
+
+@pytest.mark.parametrize("has_space", [False, True])
+@pytest.mark.parametrize("has_wrapper", [False, True])
+def test_input_is_deleted_only_if_the_output_fits(shared_pool, tmp_path, has_wrapper, has_space):
+    (tmp_path / "reads.fa").write_text(f">read\n{'ACGT' * 10_000}\n")
+    (tmp_path / "results").mkdir()
+    script = "import os, sys; print(open(sys.argv[1]).read(), end='')"
+    if has_wrapper:
+        program = ["sh", "-ec", '"$@"; rm reads.fa', "sh", sys.executable, "-c", script]
+    else:
+        program = [sys.executable, "-c", f"{script}; os.unlink('reads.fa')"]
+    setup = f'mount -t tmpfs -o size={"1m" if has_space else "32k"} tmpfs results'
+    wrapper = ["unshare", "--mount", "sh", "-ec", f'{setup}; "$@"; wc -c <results/out', "sh"]
+    arguments = "map --clones=1 --allow-split-dependence --input=reads.fa --output=results/out --"
+    job = MapJob(tmp_path, [], READS)
+    result = job.run_wrapper(
+        shared_pool, *wrapper, shared_pool.flockfork_path, *arguments.split(), *program, "{}"
+    )
+    assert result.stdout == ("40007\n" if has_space else ""), result.stderr
+    assert ("No space left" in result.stderr) != has_space
+    assert (tmp_path / "reads.fa").exists() != has_space

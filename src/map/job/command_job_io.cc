@@ -272,7 +272,7 @@ absl::Status CommandJobIo::RenameFiles() {
   options_.recorder->RecordCommit();
   FF_RETURN_IF_ERROR(output_->CommitOutput());
   queue_.GetStorage().GetLease().DeleteAllFiles();
-  return absl::OkStatus();
+  return AddContext(parent_->ApplyRemovals(), "the output is published");
 }
 
 absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {

@@ -32,6 +32,9 @@ class JobParent {
   // Renames stale log files. Lets a job's own program end, and returns what its wrapper script
   // writes afterwards.
   virtual absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) = 0;
+  // Follows the commit. A program without a wrapper script deletes files only now, since they can
+  // be the input of a job that fails.
+  virtual absl::Status ApplyRemovals() { return absl::OkStatus(); }
   virtual void KillProgram() {}
 };
 

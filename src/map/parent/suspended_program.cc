@@ -104,9 +104,29 @@ absl::StatusOr<std::string> SuspendedProgram::FinishProgram(const SideEffects& e
   const bool has_parent = CheckParent().ok();
   if (!has_parent) std::cerr << effects.log_text;
   FF_RETURN_IF_ERROR(has_parent ? ApplySideEffects(effects) : CheckProgram());
+  const auto is_file = [](const Removal& removal) { return !removal.path.empty(); };
+  has_pending_removals_ =
+      has_parent && !HasWrapper() && std::ranges::any_of(effects.removals, is_file);
+  if (has_pending_removals_) {  // The parent deletes the files at its exit.
+    FF_ASSIGN_OR_RETURN(std::string output, process_.ReadOutput(fork_point_output_bytes_));
+    fork_point_output_bytes_ += output.size();
+    return output;
+  }
+  return ReleaseParent(HasWrapper() && !effects.has_match ? Order::Kind::kExitWithoutMatch
+                                                          : Order::Kind::kExit);
+}
+
+absl::Status SuspendedProgram::ApplyRemovals() {
+  if (!has_pending_removals_) return absl::OkStatus();
+  FF_ASSIGN_OR_RETURN(const std::string output, ReleaseParent(Order::Kind::kExit));
+  if (output.empty()) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "it lacks %d bytes that a background process wrote at the program's exit", output.size()));
+}
+
+absl::StatusOr<std::string> SuspendedProgram::ReleaseParent(Order::Kind exit_kind) {
   state_.UpdateValue([](State& state) { state.is_parent_released = true; });
-  SendOrder({.kind = HasWrapper() && !effects.has_match ? Order::Kind::kExitWithoutMatch
-                                                        : Order::Kind::kExit});
+  SendOrder({.kind = exit_kind});
   // A wrapper script continues after the parent exits, and can still write or fail.
   FF_RETURN_IF_ERROR(state_.WaitUntil(&State::wait_status).status());
   FF_RETURN_IF_ERROR(process_.WaitForOutputEnd());

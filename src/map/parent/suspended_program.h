@@ -31,6 +31,7 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   absl::StatusOr<std::string> ForkProgram(const map_protocol::ForkCommand& order) override;
   absl::Status CheckProgram() override;
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override;
+  absl::Status ApplyRemovals() override;
   void KillProgram() override;
 
   // Makes the daemon retain an image of the parent, and returns the ID of that capture. Returns
@@ -65,6 +66,8 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   absl::Status WaitForParent(TimePoint deadline) const;
   void SendOrder(const map_protocol::Order& order, const std::string& text = "");
   absl::Status ApplySideEffects(const SideEffects& effects);
+  // Lets the parent exit, and returns the output that follows fork_point_output_bytes_.
+  absl::StatusOr<std::string> ReleaseParent(map_protocol::Order::Kind exit_kind);
   // Without a wrapper, the parent has no further part in a job once it has been forked.
   bool HasWrapper() const { return GetParentPid() != process_.GetPid(); }
 
@@ -79,6 +82,7 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   UniqueFd root_directory_;
   UniqueFd parent_stdout_read_end_;
   std::atomic<uint64_t> fork_point_output_bytes_ = 0;
+  std::atomic<bool> has_pending_removals_ = false;
   // Held from a fork order until its outcome.
   absl::Mutex order_mutex_;  // Guards no data.
   SharedState<State> state_;

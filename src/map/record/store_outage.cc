@@ -25,6 +25,7 @@ class RetryingParent final : public JobParent {
   absl::StatusOr<std::string> FinishProgram(const SideEffects& effects) override {
     return parent_->FinishProgram(effects);
   }
+  absl::Status ApplyRemovals() override { return parent_->ApplyRemovals(); }
   void KillProgram() override { parent_->KillProgram(); }
 
  private:
