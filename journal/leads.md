@@ -75,7 +75,7 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | | `samestat` fails for a file with a moved offset | Seen without a script |
 | `rdaemon` | An elastic restart whose only host keeps refusing may block large parents there | Not tried |
 | `rfinal` | `grep -r` on the parent of a missing working directory silently finds nothing | Fixed: [search_above_missing_working_directory_is_empty](bugs/search_above_missing_working_directory_is_empty.md) |
-| `restore` | A daemon that is killed during the one lookup in `ServedFileSystem::Mount` may never exit, because its own descriptor table then has `/dev/fuse` | By reading. Not tried |
+| `restore` | A daemon that is killed during the one lookup in `ServedFileSystem::Mount` may never exit, because its own descriptor table then has `/dev/fuse` | Not reproduced: a process that called `Mount` in a loop exited after each of 1,500 kills at random times. The server's thread reads from a cloned descriptor in a table of its own, whose close ends the lookup |
 | `rfinal` | With `vfs=unix-dotfile`, an item's rollback or close may remove the parent's lock | Fixed: [python_map_removes_sqlite_dotfile_lock](bugs/python_map_removes_sqlite_dotfile_lock.md) |
 | `clients`, last run | hisat2 may use a repeat index without `--repeat`; STAR's merger may drop records whose name starts with `@` | By reading. Not tried |
 | | A read of an inherited `a+` file raises a bare `Illegal seek`; `ff_read_result` on a standalone queue gives `ENOENT`, not `EPERM`; a job in the directory of `serve` renames STAR's empty output to `.stale` | Seen. Not changed |
@@ -144,3 +144,11 @@ Testers (models) reported these for 0.4.0. A linked file has the attempts, and s
 | `map` took 4.5 GiB for 200 million reads | Not reproduced; see [map_memory_grows_with_input](bugs/map_memory_grows_with_input.md) |
 | NFSv4 ACLs, `services` sections, a proxy's refusal | Fixed before: [ACL](bugs/replaced_output_loses_nfs4_acl.md), [endpoint](bugs/services_endpoint_is_ignored.md), [proxy](bugs/redirect_and_refusal_of_proxy.md) |
 | Object Lock, slow completions, uploads that expire, the cleanup's keys | Fixed before: [two assumptions](bugs/s3_output_assumptions.md), [lost uploads](bugs/lost_s3_part_fails_commit.md), `test_cleanup_after_sigkill_renews_its_keys` |
+
+## Leads of the file view
+
+| Lead | Outcome |
+|---|---|
+| A mode without a group bit hides a file server's ACL | Fixed before: [served_mount_loses_granted_access](bugs/served_mount_loses_granted_access.md) |
+| A long redirect of overlayfs | Reproduced. Open: [move_of_deep_served_directory_fails](bugs/move_of_deep_served_directory_fails.md) |
+| Copies of a running VM have one boot ID, and take each other's disks for shared | By reading, they do. Not run: two file systems under one kernel cannot have one device number, and no VMs were available. Whatever a daemon draws before the copy is copied too, so a fix needs a challenge in each fork. The manual requires a reboot |

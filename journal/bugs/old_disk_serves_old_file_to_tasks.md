@@ -13,8 +13,8 @@ entries. An older or deleted file there, or a swapped directory, fails the attem
 **Test.** `test_old_copy_of_a_disk_gives_no_old_file` and `test_deleted_and_older_files_below_the_working_directory_are_noticed`.
 
 **Cost.** Up to about 0.5 MB in the image. A file that is created in those directories after the capture is absent, where its open used to fail the attempt.
-A task that appends to an earlier output there fails if that was deleted after the capture, since the overlay copies it first (`deleted_old_output_fails_detached_parent.sh`, an expected
-failure from a reviewer, a model). The view cannot tell that copy from a read, and the wrong answers were worse.
+A task that appends to an earlier output there fails if that was deleted after the capture, since the overlay copies it first ([an open
+regression](deleted_old_output_fails_detached_parent.md)). The view cannot tell that copy from a read, and the wrong answers were worse.
 
 **Open** for a file elsewhere that was overwritten in place: `tests/known_bugs/scripts/old_disk_serves_old_file_to_tasks.sh`.
 

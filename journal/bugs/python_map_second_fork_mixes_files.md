@@ -11,7 +11,8 @@ A name that is gone, or is another directory, counts as removed. A log is delete
 
 Failing in each directory that has changed in that time was rejected: after a restart, it would fail every job that writes a log.
 
-**Test.** `test_python_map_reads_one_version_across_forks`. The swap and the deletion failed on the old code; a deleted log fails nothing.
+**Test.** `test_python_map_reads_one_version_across_forks`. The swap and the deletion failed on the old code; a deleted log fails nothing. `test_served_file_is_compared_across_forks` now deletes the
+stored names, so that it still reaches the comparison of `flockfork map`.
 
 **Cost.** One small write for each served directory, without `fsync`.
 

@@ -1,5 +1,6 @@
 """The tasks of a job read one version of each file, on hosts that share no root directory."""
 
+import shutil
 import subprocess
 import sys
 import time
@@ -99,6 +100,8 @@ def test_served_file_is_compared_across_forks(run_pool, is_replaced):
 
         def restart_daemon():
             view.run_script(f"{'mv ref old; mv next ref;' * is_replaced} touch ref/log log")
+            # Otherwise the daemon would notice the swap before the job does.
+            shutil.rmtree(view.pool.directory / "host0/data/served-names")
             view.pool.inject_fault("host0", "restart")
 
         exit_status, errors, labels = run_job_with_interruption(
