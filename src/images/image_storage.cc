@@ -4,6 +4,8 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "images/image_files.h"
 #include "images/image_replicas.h"
 #include "maintenance/host_context.h"
@@ -15,6 +17,22 @@
 
 namespace flockfork {
 namespace {
+
+// After an outage of etcd, the hosts need a moment to register again.
+absl::Status WaitForReplicaHosts(const ClusterContext& context, const std::stop_token& stop_token) {
+  constexpr Duration kRegistrationTimeout = 10s;
+  constexpr Duration kPollInterval = 200ms;
+  for (const TimePoint deadline = Clock::now() + kRegistrationTimeout;;) {
+    FF_ASSIGN_OR_RETURN(const auto hosts, context.hosts.GetLiveHosts(GetEtcdDeadline()));
+    if (hosts.size() >= kReplicaCount) return absl::OkStatus();
+    if (Clock::now() >= deadline || stop_token.stop_requested()) {
+      return absl::FailedPreconditionError(
+          absl::StrFormat("an image needs the disks of %d hosts, but %d is up; start another host",
+                          kReplicaCount, hosts.size()));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
 
 absl::StatusOr<proto::ResultRecord> StorePart(const ClusterContext& context,
                                               const std::string& image_id, uint32_t part_index,
@@ -72,12 +90,7 @@ absl::Status StoreImage(const ClusterContext& context, const CapturedImage& imag
                         const std::vector<std::string>& data_directories,
                         const std::stop_token& stop_token) {
   const std::string image_id = absl::BytesToHexString(image.image_id);
-  FF_ASSIGN_OR_RETURN(const auto hosts, context.hosts.GetLiveHosts(GetEtcdDeadline()));
-  if (hosts.size() < kReplicaCount) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("an image needs the disks of %d hosts, but %d is up; start another host",
-                        kReplicaCount, hosts.size()));
-  }
+  FF_RETURN_IF_ERROR(WaitForReplicaHosts(context, stop_token));
   FF_ASSIGN_OR_RETURN(*data.mutable_stored_files(),
                       CaptureImageFiles(context, image, data_directories));
   data.set_interface_version(kImageInterfaceVersion);

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -168,6 +169,21 @@ def test_submission_waits_for_a_quorum_after_the_index_load(own_site):
         own_site.pool.inject_fault("store0,store1", "pause")
     assert "waiting, because" in process.stderr.readline()
     own_site.pool.inject_fault("store0,store1", "resume")
+    job_id, error = process.communicate(timeout=120)
+    assert process.returncode == 0, error
+    own_site.run_command("wait", job_id.strip())
+    assert sample.output_path.read_text() == sample.input_path.read_text()
+
+
+def test_submission_waits_for_hosts_that_register_again(own_site):
+    sample, pool = own_site.create_sample(), own_site.pool
+    process, index_file = start_loading_submission(own_site, sample)
+    with index_file:
+        pool.inject_fault("host1,host2,host3", "pause")
+        wait_until(lambda: sum(host["state"] == "ready" for host in pool.read_json("hosts")) == 1)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout=2)
+    pool.inject_fault("host1,host2,host3", "resume")
     job_id, error = process.communicate(timeout=120)
     assert process.returncode == 0, error
     own_site.run_command("wait", job_id.strip())
