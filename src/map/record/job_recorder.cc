@@ -306,6 +306,12 @@ bool JobRecorder::MayReplaceReport(const std::string& path) {
 
 void JobRecorder::RecordFailure(const absl::Status& error) {
   if (IsDetached() && !has_recorded_failure_.exchange(true)) {
+    // The daemon has executed the command of a newer package, which only this text tells. Its
+    // restart ends this process, and a successor continues the job.
+    if (absl::StrContains(error.message(), "uses admin protocol version")) {
+      std::cerr << absl::StrCat("flockfork: waiting, because ", error.message(), "\n");
+      while (true) pause();
+    }
     if (absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) || IsStoreQuotaError(error)) {
       ExitForRetry(error);
     }
