@@ -5,8 +5,10 @@ Each parent has all of them, so that a change of the model shows what it trades 
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+from local_pool import BUILD_DIRECTORY
 from map_jobs import MapJob
 
 # It embeds OpenSSL without exporting it, and has fork handlers that act only with one thread.
@@ -95,8 +97,8 @@ START_THREAD = "threading.Thread(target=threading.Event().wait, daemon=True).sta
 COMMAND = ["env", "OPENBLAS_NUM_THREADS=2", "NUMEXPR_NUM_THREADS=4", sys.executable, "-c"]
 
 
-def compile_source(output_path, source, *options):
-    command = ["cc", "-O2", "-xc", "-", "-xnone", "-o", output_path, *options]
+def compile_source(output_path, source, *options, compiler="cc"):
+    command = [compiler, "-O2", "-xc", "-", "-xnone", "-o", output_path, *options]
     subprocess.run(command, input=source, text=True, check=True)
     return output_path
 
@@ -206,3 +208,19 @@ def test_tasks_run_no_handler_that_takes_a_lock_of_the_program(shared_pool, tmp_
     """
     program = compile_source(tmp_path / "program", source)
     assert run_tasks(shared_pool, tmp_path, [program]) == [f"@{index}" for index in range(400)]
+
+
+def test_program_with_thread_sanitizer_forks(shared_pool, tmp_path):
+    source = """
+        #include <flockfork.h>
+        #include <unistd.h>
+        int main(void) {
+          ff_cluster* cluster;
+          int id = ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 60000}, &cluster);
+          _exit(id < 0 || (id == 0 && ff_join_clones(cluster, -1) != 1));
+        }
+    """
+    options = [f"-I{Path(__file__).parents[2]}/include", "-fsanitize=thread", "-lflockfork"]
+    options += [f"-L{BUILD_DIRECTORY}/lib", f"-Wl,-rpath,{BUILD_DIRECTORY}/lib"]
+    program = compile_source(tmp_path / "program", source, *options, compiler="clang")
+    assert shared_pool.run_command("run", "--", program, check=False).returncode == 0

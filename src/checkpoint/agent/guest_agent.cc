@@ -17,6 +17,7 @@
 #include "base/socket_io.h"
 #include "checkpoint/agent/agent_protocol.h"
 #include "checkpoint/agent/trampolines.h"
+#include "process/raw_clone.h"
 #include "process/raw_syscall.h"
 
 namespace flockfork {
@@ -163,8 +164,8 @@ int64_t CreateSnapshot(int socket_fd) {
   prctl(PR_SET_CHILD_SUBREAPER, 0);
 
   // Without an exit signal, the child raises no SIGCHLD.
-  const pid_t pid = clone(ForkSnapshotProcess, static_cast<char*>(stack) + kSnapshotStackBytes,
-                          CLONE_VM | CLONE_FILES | CLONE_VFORK, &socket_fd);
+  const pid_t pid = __clone(ForkSnapshotProcess, static_cast<char*>(stack) + kSnapshotStackBytes,
+                            CLONE_VM | CLONE_FILES | CLONE_VFORK, &socket_fd);
   int status = 0;
   int64_t result = pid < 0 ? -errno : InvokeSyscall(SYS_wait4, pid, &status, __WCLONE);
   if (result > 0) result = WIFEXITED(status) ? -WEXITSTATUS(status) : -ECHILD;
@@ -180,8 +181,8 @@ class PeerProcess {
  public:
   PeerProcess() {
     alignas(16) char stack[256];
-    pid_ = std::max(0, clone([](void* /*argument*/) { return 0; }, stack + sizeof stack,
-                             CLONE_VM | CLONE_FILES | CLONE_VFORK, nullptr));
+    pid_ = std::max(0, __clone([](void* /*argument*/) { return 0; }, stack + sizeof stack,
+                               CLONE_VM | CLONE_FILES | CLONE_VFORK, nullptr));
   }
   PeerProcess(const PeerProcess&) = delete;
   ~PeerProcess() {
