@@ -28,7 +28,7 @@ connection takes no lock, or reads the current WAL through the index of the fork
 | Option | Verdict |
 |---|---|
 | Clear the key in `unixInodeInfo`, as 0.5.0 did | Needs the private structures |
-| Override `fstat` with `xSetSystemCall`, and report another device | A Python callback needs the GIL inside SQLite's mutex. A native one puts SQLite's concerns into `libflockfork` |
+| Override `fstat` with `xSetSystemCall`, and report another device | A Python callback needs the GIL inside SQLite's mutex. A native one puts SQLite's concerns into `libflockfork`. It is [used beside other threads](bugs/item_shares_state_of_concurrent_sqlite_connection.md) |
 | Call `xShmUnmap` and `xClose` of the public `sqlite3_file` | Chosen. That drops the shared state without a rollback or checkpoint |
 
 Those two methods take global mutexes, which a thread such as IPython's history writer can hold at the fork. An audit hook therefore calls them
@@ -37,4 +37,4 @@ only in clones that have inherited such a connection; its time was not measured.
 
 ## Limits
 
-Other bindings, such as APSW, are not covered, nor is a connection that another thread opens or closes during the call. Only Python 3.11 with SQLite 3.40 was tested.
+Other bindings than `sqlite3` and APSW are not covered, nor is an item's use of a connection that another thread opens during the call. Only Python 3.11 with SQLite 3.40 was tested.

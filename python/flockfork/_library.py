@@ -116,6 +116,7 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_submit_task": (c_int64, c_void_p, c_void_p, c_size_t, c_int),
     "ff_close_tasks": (c_int, c_void_p),
     "ff_end_task_runs": (c_int, c_void_p),
+    "ff_hide_sqlite_files": (c_int, c_void_p),
     "ff_claim_task": (c_int, c_void_p, POINTER(Task), c_int),
     "ff_complete_task": (c_int, c_void_p, c_uint64, c_void_p, c_size_t),
     "ff_receive_task_run": (

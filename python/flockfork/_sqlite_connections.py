@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from ._instance_search import get_loaded_types
+from ._library import library
 
 _SQLITE_NOTFOUND = 12
 _SQLITE_FCNTL_LOCKSTATE = 1
@@ -71,8 +72,6 @@ def _load_sqlite(module_name: str) -> ctypes.CDLL:
 
 def _release_global_mutexes() -> None:
     """A query of another thread takes them at each allocation, so a clone often inherits one."""
-    if len(sys._current_frames()) > 1:  # A fork hook has started a thread, which may be the owner.
-        return
     for module_name in filter(sys.modules.get, ("_sqlite3", "apsw")):
         with contextlib.suppress(AttributeError, OSError):  # The module hides SQLite's symbols.
             sqlite = _load_sqlite(module_name)
@@ -81,6 +80,18 @@ def _release_global_mutexes() -> None:
                 mutex = ctypes.c_void_p(sqlite.sqlite3_mutex_alloc(mutex_id))
                 sqlite.sqlite3_mutex_try(mutex)
                 sqlite.sqlite3_mutex_leave(mutex)
+
+
+def _hide_inherited_files() -> bool:
+    """Keeps new connections from sharing the locks and the WAL index of the parent's, which an
+    absent thread can be using or opening. Returns whether that has succeeded."""
+    try:
+        for module_name in filter(sys.modules.get, ("_sqlite3", "apsw")):
+            if library.ff_hide_sqlite_files(_load_sqlite(module_name).sqlite3_vfs_find) != 0:
+                return False
+    except (AttributeError, OSError):  # The module hides SQLite's symbols.
+        return False
+    return True
 
 
 def _list_file_addresses(connection: Any) -> Iterator[int]:
@@ -102,14 +113,15 @@ def _list_file_addresses(connection: Any) -> Iterator[int]:
                 yield address
 
 
-def _close_file(address: int) -> None:
+def _close_file(address: int, is_hidden: bool) -> None:
     """SQLite shares the locks and the WAL index of an inode among a process's open files."""
     vfs_name = ctypes.c_char_p()
     _call_method(address, _FILE_CONTROL_INDEX, _SQLITE_FCNTL_VFSNAME, ctypes.byref(vfs_name))
     # Other VFSs share no such state, and unix-dotfile would remove the parent's lock directory.
     if (vfs_name.value or b"").split(b"/")[-1] in (b"unix", b"unix-excl"):
-        _call_method(address, _UNMAP_INDEX)
-        _call_method(address, _CLOSE_INDEX)
+        if not is_hidden:  # These take the inode's mutexes.
+            _call_method(address, _UNMAP_INDEX)
+            _call_method(address, _CLOSE_INDEX)
         # A new connection with cache=shared still finds the file.
         ctypes.c_void_p.from_address(address).value = ctypes.addressof(_FAILING_METHODS)
 
@@ -137,11 +149,15 @@ class SqliteConnections:
         self._retained_objects = cursors
         self._file_addresses: set[int] = set()
         self._has_detached_connection = False
+        self._has_other_threads = len(sys._current_frames()) > 1
+        self._are_files_hidden = False
         self._lock = threading.RLock()
 
     def detach_connections(self) -> None:
         """In a clone."""
-        _release_global_mutexes()
+        if len(sys._current_frames()) == 1:  # A thread of a fork hook may be using SQLite.
+            _release_global_mutexes()
+            self._are_files_hidden = self._has_other_threads and _hide_inherited_files()
         for connection in filter(_is_open, self._connections):
             try:
                 if not (addresses := set(_list_file_addresses(connection))):
@@ -181,4 +197,4 @@ class SqliteConnections:
         """Not before an item connects, since an absent thread can hold a mutex of xClose."""
         with self._lock:
             while self._file_addresses:
-                _close_file(self._file_addresses.pop())
+                _close_file(self._file_addresses.pop(), self._are_files_hidden)

@@ -13,7 +13,7 @@ add_library(flockfork SHARED ${call_sources}
   model/call_search.cc model/clone_model.cc model/fork_handlers.cc model/loaded_module.cc
   model/lock_owners.cc model/other_threads.cc model/process_id_alias.cc model/random_generators.cc
   capture_child.cc file_output.cc fork.cc futex_retry.cc hints.cc image_advice.cc own_mappings.cc
-  split_remap.cc sqlite_exclusion.cc)
+  split_remap.cc sqlite_exclusion.cc sqlite_file_hiding.cc)
 target_include_directories(flockfork
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)

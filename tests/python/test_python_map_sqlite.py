@@ -323,3 +323,19 @@ def test_item_opens_a_file_although_another_thread_was_opening_one(run_script, t
         assert map_items(lambda path: read_setting(sqlite3.connect(path)), ["database"]) == ["old"]
         assert read_setting(sqlite3.connect("database")) == "old"
     """)
+
+
+def test_item_reads_current_rows_beside_a_connection_that_opens_during_the_call(run_script):
+    run_script("""
+        create_database("wal").close()
+        is_forking, connections = threading.Event(), []
+        def connect_database():
+            is_forking.wait()
+            connections.append(sqlite3.connect("database", check_same_thread=False))
+            read_setting(connections[0])
+        (thread := threading.Thread(target=connect_database)).start()
+        os.register_at_fork(before=lambda: is_forking.set() or thread.join())
+        with start_item(lambda: read_setting(sqlite3.connect("database"))) as values:
+            connections[0].executescript("update settings set value = 'new'")
+        assert list(values) == ["new"]
+    """)
