@@ -29,6 +29,10 @@ _BUFFER_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _COMPRESSOR_TYPE_NAMES = {
     "gzip": "GzipFile", "bz2": "BZ2File", "lzma": "LZMAFile", "compression.zstd": "ZstdFile"
 }
+_APPEND_REMEDY_TEXT = (
+    "one cause is a file that the parent has open for appending, which is the log in a clone; open"
+    " it in the item"
+)
 # A file can be closed or unseekable, or can wrap an object of any class.
 _ignore_errors = contextlib.suppress(Exception)
 
@@ -170,7 +174,15 @@ class InheritedFiles:
                     raw.seek(offset)
             with _ignore_errors:
                 _reset_buffer(buffer, raw)
-        revoke_file_objects(list(revoked_files.values()))
+        decoders = [
+            compressor._buffer
+            for compressor in self._compressors
+            if is_revoked(_get_descriptor(compressor))
+            if isinstance(getattr(compressor, "_buffer", None), io.BufferedReader)
+        ]
+        for decoder in decoders:  # The thread that has moved the offset can hold its lock.
+            _reset_buffer(decoder, decoder.raw)
+        revoke_file_objects([*revoked_files.values(), *(decoder.raw for decoder in decoders)])
         for compressor in self._compressors:
             compressor.write = _refuse_write
             # For a write method that the parent has bound.
@@ -204,5 +216,9 @@ class InheritedFiles:
 
     def explain_error(self, error: BaseException) -> None:
         """Adds the remedy to the message of `error`, if a detached file can have caused it."""
+        if isinstance(error, OSError) and error.errno == errno.ESPIPE and error.filename is None:
+            if any(file.mode == "ab+" for file in self._raw_files):
+                error.strerror = f"{error.strerror}; {_APPEND_REMEDY_TEXT}"
+                error.args = (error.errno, error.strerror)
         self._extension_files.explain_error(error)
         self._sqlite_connections.explain_error(error)

@@ -32,7 +32,7 @@ def is_revoked(fd: int) -> bool:
 def revoke_file_objects(files: list[Any]) -> None:
     """Makes each use of `files` raise an error that names the cause. Their buffers are empty."""
     for raw in files:
-        if isinstance(raw, io.FileIO):
+        if isinstance(raw, io.RawIOBase):
             _refuse_methods(raw)
     for buffer in files:
         if isinstance(buffer, io.BufferedRandom):
@@ -42,12 +42,12 @@ def revoke_file_objects(files: list[Any]) -> None:
                 io.BufferedRandom.write(buffer, b"\0")
 
 
-def _refuse_methods(raw: io.FileIO) -> None:
+def _refuse_methods(raw: io.RawIOBase) -> None:
     def refuse_call(*_: object) -> NoReturn:
         message = (
             "another thread of the parent moved the offset during the capture, or the file is open"
             " for writing and exceeds 256 MiB; open the file in the item or in the initializer"
         )
-        raise OSError(errno.EBADF, message, raw.name)
+        raise OSError(errno.EBADF, message, getattr(raw, "name", None))
 
     vars(raw).update(dict.fromkeys(_REFUSED_METHOD_NAMES, refuse_call))

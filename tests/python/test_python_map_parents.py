@@ -381,6 +381,35 @@ def test_file_objects_around_older_descriptors_lose_no_write(run_script):
     """)
 
 
+def test_compressed_file_that_another_thread_reads_raises(run_script):
+    run_script("""
+        import gzip, io
+        with gzip.open("data.gz", "wb") as file:
+            file.write(bytes(100))
+        is_forking, has_moved = threading.Event(), threading.Event()
+        class SlowFile(io.FileIO):
+            def read(self, size):  # Holds the lock of the decoder's buffer.
+                is_forking.wait()
+                super().read(1)
+                has_moved.set()
+                threading.Event().wait()
+        file = gzip.GzipFile(fileobj=SlowFile("data.gz"))
+        start_thread(file.read, 1)
+        os.register_at_fork(before=lambda: is_forking.set() or has_moved.wait())
+        with raises(OSError, match="another thread of the parent moved the offset"):
+            map_items(file.seek, [0], max_attempts=1)
+        os._exit(0)
+    """)
+
+
+def test_read_of_a_file_for_appending_names_the_cause(run_script):
+    run_script("""
+        log = open("log", "a+")
+        with raises(OSError, match="open for appending"):
+            map_items(lambda _: log.seek(0) or log.read(), [0])
+    """)
+
+
 def test_multiprocessing_synchronization_fails_in_clones(run_script):
     run_script("""
         lock, event = multiprocessing.Lock(), multiprocessing.Event()
