@@ -17,6 +17,6 @@ If that clone is the queue's only worker, the fork may grow by one, and the ordi
 
 **Cost.** A thread for each elastic clone, a frame type and two fields between daemons. While the file server or a served file's host is down, a job with one clone holds two hosts.
 
-**Limits.** The only two or more clones of a job that all have a hung mount still wait. So does Python's `map`, which repeats no run on a live host.
+**Limits.** The only two or more clones of a job that all have a hung mount still wait. So does [the only clone of Python's `map`](hung_mount_hangs_python_map.md).
 
 **Test.** `test_only_clone_is_replaced_if_its_mount_hangs`, `GrowthTest.ExceedsItsMaximumByTheSuccessorOfAStalledClone`.

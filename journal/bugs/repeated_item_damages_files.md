@@ -20,7 +20,7 @@ Found by a tester (a model), area `clients`: `repeated_item_corrupts_its_output_
 | Resume a run after a reconnection | The older run can win, and the end of the job then kills the newer one after its truncation |
 | Wait for the clone's exit report | Tried. The test still found the item's lock held: a killed init closes its socket before its namespace dies |
 
-**Cost.** A slow host is no longer overtaken, and an item that hangs on one host hangs the job, as in `multiprocessing`. A pause of the parent's host of over 5 s kills the running items.
+**Cost.** A slow host is no longer overtaken, and an item that hangs on one host hangs the job, as in `multiprocessing`, unless [a mount blocks it](hung_mount_hangs_python_map.md). A pause of the parent's host of over 5 s kills the running items.
 If an item has a nested fork, an early return waits the full 5 s, since its snapshot keeps the namespace.
 
 **What remains.** A paused host that resumes runs its item for the instant until its daemon reads the closed stream. Tasks of `flockfork map` have private files, and the C queues document their repeats.

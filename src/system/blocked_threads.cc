@@ -1,6 +1,7 @@
 #include "system/blocked_threads.h"
 
 #include <absl/strings/match.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <utility>
@@ -9,6 +10,13 @@
 
 namespace flockfork {
 namespace {
+
+// A wait for a file lock lasts as long as its holder needs it.
+bool IsInLockCall(pid_t tid) {
+  const std::string call = ReadProcFile(tid, "syscall").value_or("");
+  const uint64_t number = ParseNumber(GetWord(SplitWords(call), 0));
+  return number == SYS_flock || number == SYS_fcntl;
+}
 
 // FUSE waits interruptibly, and the other file systems in state D.
 bool IsBlockedInFileSystem(pid_t tid, absl::string_view status_text) {
@@ -27,7 +35,7 @@ int BlockedThreadSampler::SampleProcesses(std::span<const pid_t> pids) {
   for (const pid_t pid : pids) {
     for (const pid_t tid : ListProcDirectory(pid, "task").value_or(std::vector<int>())) {
       const std::string status_text = ReadProcFile(tid, "status").value_or("");
-      if (!IsBlockedInFileSystem(tid, status_text)) continue;
+      if (!IsBlockedInFileSystem(tid, status_text) || IsInLockCall(tid)) continue;
       const std::pair call(tid, ParseNumber(FindField(status_text, "voluntary_ctxt_switches")));
       sample_counts_[call] = earlier_counts[call] + 1;
       max_count = std::max(max_count, sample_counts_[call]);

@@ -310,6 +310,7 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
       header.slot_count > 0 ? TimePoint::max() : std::min(inactive_since, Clock::now());
   if (header.type == FrameType::kResume)
     scheduler_.ResumeRun(worker_id, header.task_id, Clock::now());
+  if (header.type == FrameType::kStall && HasSingleRuns()) EndStalledRun(worker_id, header.task_id);
   // With several workers, the others repeat the runs of a stalled one.
   if (header.type == FrameType::kStall && workers_.size() == 1 && CanReplaceWorkers()) {
     stalled_clone_id_ = workers_.at(worker_id).hello.clone_id;
@@ -335,6 +336,21 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
   if (!run) return;
   FinishTask(worker_id, header, *run, std::move(payload));
   if (header.type == FrameType::kOutput) DismissStalledClone(workers_.at(worker_id).hello.clone_id);
+}
+
+// The worker kills the run and then ends its stream, so that the idle worker gets the task. A
+// second stall shows that the call is slow on any host.
+void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id) {
+  const Worker& stalled = workers_.at(worker_id);
+  bool has_idle_host = false;
+  for (const auto& [other_id, other] : workers_) {
+    has_idle_host |= scheduler_.IsWaitingForTask(other_id) &&
+                     std::string_view(other.hello.host_name) != stalled.hello.host_name;
+  }
+  if (!has_idle_host || !stalled_task_ids_.insert(task_id).second) return;
+  spdlog::warn("fork_id={} task_id={} is blocked in a file system of host {}, and starts elsewhere",
+               stalled.hello.fork_id, task_id, stalled.hello.host_name);
+  stalled.stream.FinishSending();
 }
 
 bool TaskQueue::CanReplaceWorkers() const {

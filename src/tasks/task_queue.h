@@ -95,6 +95,7 @@ class TaskQueue : private TaskScheduler::Listener {
                   std::shared_ptr<const Payload> payload) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint UpdateWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DismissWorker(WorkerId worker_id, bool has_succeeded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EndStalledRun(WorkerId worker_id, uint64_t task_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanReplaceWorkers() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   // `clone_id` has finished a task.
   void DismissStalledClone(uint32_t clone_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -149,6 +150,7 @@ class TaskQueue : private TaskScheduler::Listener {
   // The clone that has stalled while it was the only worker, until it is dismissed.
   std::optional<uint32_t> stalled_clone_id_ ABSL_GUARDED_BY(mutex_);
   bool needs_successor_ ABSL_GUARDED_BY(mutex_) = false;  // No task has finished since its stall.
+  std::set<uint64_t> stalled_task_ids_ ABSL_GUARDED_BY(mutex_);  // Those of EndStalledRun.
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
   bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = RequiresConfirmation();
   bool has_announced_last_task_ ABSL_GUARDED_BY(mutex_) = false;

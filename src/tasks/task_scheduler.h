@@ -116,6 +116,9 @@ class TaskScheduler {
   std::vector<WorkerId> SelectSurplusWorkers(TimePoint now);
 
   bool HasRuns(WorkerId worker_id) const { return !workers_.at(worker_id).runs.empty(); }
+  bool IsWaitingForTask(WorkerId worker_id) const {
+    return !HasRuns(worker_id) && workers_.at(worker_id).slot_count > 0;
+  }
   bool IsClosed() const { return is_closed_; }
   bool IsUnfinished(uint64_t task_id) const { return tasks_.contains(task_id); }
   size_t GetUnfinishedCount() const { return tasks_.size(); }

@@ -41,7 +41,8 @@ class TaskWorker : private TaskStream::Handler {
 
   void ReportStall() {
     const absl::MutexLock lock(&mutex_);
-    SendFrame({FrameType::kStall});
+    if (held_tasks_.empty()) return;
+    SendFrame({.type = FrameType::kStall, .task_id = held_tasks_.begin()->first});
   }
 
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.

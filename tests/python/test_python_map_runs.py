@@ -129,3 +129,21 @@ def test_pause_of_the_parents_host_costs_no_attempt(create_pool, tmp_path):
         fcntl.flock(lock_file, fcntl.LOCK_EX)  # Waits until the first run has been killed.
     pool.inject_fault("host0", "resume")
     assert parent.communicate(timeout=120)[0] == "done\n"
+
+
+def test_item_on_a_hung_mount_runs_elsewhere(shared_pool, tmp_path):
+    shared_pool.run_command(*format_command(tmp_path, """
+        import ctypes, subprocess
+        def run_item(index):
+            if index == 0 and not os.path.exists("mount"):
+                os.mkdir("mount")
+                fcntl.flock(os.open("lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX)
+                libc, fd = ctypes.CDLL(None), os.open("/dev/fuse", os.O_RDWR)
+                assert libc.unshare(0x20000) == 0  # CLONE_NEWNS.
+                subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+                options = b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fd  # It has no server.
+                assert libc.mount(b"hung", b"mount", b"fuse", 0, options) == 0
+                open("mount/table")
+            return index == 1 or not is_locked()
+        assert flockfork.map(run_item, [0, 1], 2, min_clone_count=2, max_attempts=1) == [True] * 2
+    """), timeout_seconds=120)
