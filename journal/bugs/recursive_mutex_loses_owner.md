@@ -14,7 +14,8 @@ in the lock before the call. The dynamic linker's mutexes are found in its data,
 **Cost.** After such a fork, each lock call of the parent and the clones passes through a test and a jump. An uncontended lock and unlock took 5.0, 3.7 and 6.5 ns
 in a clone before the change, and 10.6, 5.8 and 9.9 ns after it. The builds alternated, at a load average of 140 on 32 cores.
 
-**Limit.** A lock keeps its former owner for a call through a pointer that was set at run time, or from a library that the clone has loaded, until another call has updated it.
+**Open.** A lock keeps its former owner for a call through a pointer that was set at run time, or from a library that the clone has loaded, until another call has updated it
+(`lock_pointer_keeps_former_owner.sh`, an expected failure). Finding such pointers or locks needs a search of all memory, and replacing the C library's own code would fail under `PR_SET_MDWE`. Neither was built.
 
 **Test.** `tests/state/threads/owned_locks.c`, which failed on the old code.
 

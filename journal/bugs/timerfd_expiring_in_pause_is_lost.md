@@ -10,7 +10,8 @@ those two values at different instants, so by reading a timer could fire twice, 
 **Fix.** Both come from one read of `fdinfo`. A timer that was armed when the descriptors were listed, and now looks disarmed, gets 1 ns. One
 that looked disarmed then is read again 2 ms after the listing.
 
-**Limit.** No interface distinguishes the two states. So a timer is still lost if it expires just before the listing, and its interrupt is over 2 ms late.
+**Open.** No call on the descriptor distinguishes the two states. So, by reading, a timer is still lost if it expires just before the listing, and its interrupt is over 2 ms late.
+`timerfd_with_late_interrupt_is_lost.sh` provokes that order, but cannot delay an interrupt, and has not shown the loss.
 
 **Cost.** A disarmed timerfd prolongs the pause by up to 2 ms.
 
