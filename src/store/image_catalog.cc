@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "etcd_member/job_cluster_key.h"
 #include "proto/index.pb.h"
 #include "store/schema.h"
 
@@ -94,15 +95,28 @@ absl::StatusOr<bool> ImageCatalog::DeleteImageIfUnpinned(const std::string& imag
   etcd::TxnRequest read;
   *read.add_on_success() = MakeRead(MakeKeyRead(last_pin_key));
   *read.add_on_success() = MakeCountRead(GetPinKey(image_id, ""));
+  *read.add_on_success() = MakeRead(MakeKeyRead(kRecordPrefix + image_id));
+  *read.add_on_success() = MakeRead(MakeKeyRead(kRestoreTimeKey));
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(read, deadline));
   if (result.response.responses(1).range().count() > 0) return false;
+  const int64_t last_pin_revision = GetFirstEntry(result.response, 0).mod_revision();
+  const etcd::KeyValue& stored = GetFirstEntry(result.response, 2);
+  // An earlier call has decided about its tombstone.
+  if (stored.mod_revision() == 0) return true;
+  // A backup from during the store does not show whether the image has got a name or a job since.
+  // Without a tombstone, its replicas are quarantined.
+  const auto record = DecodeRecord<proto::StoredImageRecord>(stored);
+  const bool may_have_later_use =
+      stored.mod_revision() < GetFirstEntry(result.response, 3).mod_revision() &&
+      (last_pin_revision == 0 || !record.ok() || record->parts().empty());
 
   etcd::TxnRequest request;
-  *request.add_comparisons() =
-      RequireRevision(last_pin_key, GetFirstEntry(result.response, 0).mod_revision());
+  *request.add_comparisons() = RequireRevision(last_pin_key, last_pin_revision);
   *request.add_on_success() = MakeDelete(kRecordPrefix + image_id);
   *request.add_on_success() = MakeDelete(last_pin_key);
-  *request.add_on_success() = MakeRecordPut(kTombstonePrefix + image_id, proto::ForkTombstone());
+  if (!may_have_later_use) {
+    *request.add_on_success() = MakeRecordPut(kTombstonePrefix + image_id, proto::ForkTombstone());
+  }
   return RunTransaction(request, deadline);
 }
 

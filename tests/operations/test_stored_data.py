@@ -181,6 +181,31 @@ def test_restore_from_a_newer_backup_returns_quarantined_files(create_pool, tmp_
     assert pool.read_json("jobs") == jobs
 
 
+def test_restore_of_a_backup_from_during_the_store_quarantines_the_image(create_pool, tmp_path):
+    pool = create_pool(3)
+    prefix = "/flockfork/stored-images/"
+    pool.set_link("host0", link_mbit=5)
+    script = "import os, sys; ballast = os.urandom(24 << 20); open(sys.argv[1]).read()"
+    serve = ["serve", "index", "--detach", "--", sys.executable, "-c", script, "{}"]
+    parent = pool.start_command(*serve)
+    wait_until(lambda: list_keys(pool, prefix + "records/"))
+    back_up_etcd(pool, tmp_path / "old.db")
+    pool.set_link("host0", link_mbit=0)
+    assert parent.communicate(timeout=120)[0] == "ready\n"
+    back_up_etcd(pool, tmp_path / "new.db")
+
+    def count_replicas(directory):
+        return len(list(pool.directory.glob(f"host*/data/{directory}/*/result-0-*")))
+
+    restore_etcd(pool, tmp_path / "old.db")
+    assert pool.read_json("parents") == []
+    pool.run_etcdctl("store0", "del", "--prefix", prefix + "pins/")  # Its lease has 3 minutes.
+    wait_until(lambda: count_replicas("images") == 0)
+    assert count_replicas("quarantine") == 2
+    restore_etcd(pool, tmp_path / "new.db")
+    wait_until(lambda: count_replicas("images") == 2)
+
+
 def test_history_keeps_its_hosts_until_root_gives_it_up(create_pool):
     pool = create_pool(3)
     pool.run_command("drain", "host2")
