@@ -163,3 +163,17 @@ def test_task_warns_after_the_script_of_its_detached_parent_is_deleted(shared_po
     result = shared_pool.run_command(*command, check=False)
     shared_pool.run_command("remove-parent", tmp_path.name)
     assert result.stdout == "None\n", result.stderr
+
+
+def test_task_writes_to_an_inherited_file_whose_directory_was_deleted(shared_pool, tmp_path):
+    (tmp_path / "reads.fa").write_text(">read\nA\n")
+    script = "import os, sys; os.mkdir('scratch'); output = open('scratch/output', 'w')\n"
+    script += "print(open(sys.argv[1]).read(), end='', file=output, flush=True)"
+    program = [sys.executable, "-c", script, "{}"]
+    shared_pool.run_command("serve", tmp_path.name, "--detach", "--", *program, cwd=tmp_path)
+    run_script("rm -r scratch", tmp_path)
+    command = [*MAP, f"--parent={tmp_path.name}", "--input=reads.fa", "--collect-directory=parts"]
+    result = shared_pool.run_command(*command, cwd=tmp_path, check=False)
+    shared_pool.run_command("remove-parent", tmp_path.name)
+    outputs = [path.read_text() for path in tmp_path.glob("parts/*/output")]
+    assert outputs == [">read\nA\n"] and not (tmp_path / "scratch").exists(), result.stderr

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <map>
 
 #include "base/text_file.h"
@@ -63,6 +64,12 @@ std::vector<std::string> ListDetachedFiles() {
 
 absl::Status ReopenDetachedFiles() {
   for (auto& [path, file] : GetFilesByPath()) {
+    // A resident parent can outlive its temporary directory. The new one is private too.
+    if (const auto directory = std::filesystem::path(path).parent_path();
+        access(directory.c_str(), F_OK) != 0 && errno == ENOENT) {
+      std::error_code error;
+      create_directories(directory, error);
+    }
     // The host's file must be neither copied nor marked as stale.
     const UniqueFd private_copy(
         open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_TRUNC | task_files::kKeepOriginalFlag,
