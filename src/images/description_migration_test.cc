@@ -15,6 +15,7 @@ proto::ProgramDescription MigrateProgram(const proto::ProgramDescription& progra
   proto::ProgramDescription result;
   EXPECT_TRUE(result.ParseFromString(
       MigrateProgramDescription(program.SerializeAsString(), /*fork_time_ns=*/7, descriptor)));
+  EXPECT_EQ(descriptor.lacks_open_file_lookups(), program.capture_time_ns() == 0);
   return result;
 }
 

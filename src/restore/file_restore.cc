@@ -360,6 +360,7 @@ absl::StatusOr<UniqueFd> FileRestorer::OpenPrivateName(const std::string& path, 
 }
 
 absl::Status FileRestorer::ListSecondCopies() {
+  if (descriptor_.lacks_open_file_lookups()) return absl::OkStatus();
   for (int index = 0; index < descriptor_.open_files_size(); ++index) {
     if (!descriptor_.open_files(index).has_regular_file()) continue;
     const OpenFile::RegularFile& file = descriptor_.open_files(index).regular_file();
