@@ -16,4 +16,14 @@ Testers (models) and a model that read the code reported these for `3e673cad`. A
 | An ordered queue crawls on a full disk | By reading, intended. Without room for outputs only the first unfinished task runs, once the consumer has taken everything before it. The job progresses, one task at a time |
 | `ProbeDisk` ignores write errors | By reading, no broken promise. The probe detects stalls. A disk that returns errors refuses reservations and replicas, and the audit reports its files. Leaving the pool would also end the reads that still work |
 | `DiscardData` deletes an earlier discarded copy; `drain` exits at a failed listing | By reading, kept. The first bounds the space of such copies. After the second the host still drains, and the command can be repeated |
-| In a container without a PID namespace, an orphan cannot reach its forks | Open, [by design](bugs/container_reads_other_forks_of_its_user.md): Linux 6.1 has no ID of a namespace that is never reused. The command is refused with its remedy |
+| In a container without a PID namespace, an orphan cannot reach its forks | Reproduced, and open: [container_orphan_loses_its_forks](bugs/container_orphan_loses_its_forks.md) |
+| One of 8 clone hosts falls to 5 Mbit/s, and the job may not end | It ends. minimap2 on 150,000 pairs gave all records in one run of each case: in 5 s without the limit, in 4 s with it from the start, and with it from the third second in 7 s, or 12 s with `--sort` |
+
+## Known issues that stay open
+
+| Issue | Outcome |
+|---|---|
+| `exit_without_daemon_prevents_expiry` | [No fix exists](bugs/read_results_never_expire_after_daemon_restart.md) for `_exit`, which leaves the same trace as a crash. The case of a container was not attempted |
+| `killed_daemon_of_paused_host_never_exits` | Not built. `SIGCONT` as the init process's parent-death signal would end the wait, but `test_read_of_a_served_file_blocks_until_init_ends_the_clone` needs that process to stay stopped. The daemon would have to read a clone's served files without FUSE |
+| `pages_expire_lease_on_slow_link` | [A lower minimum rate failed](bugs/pages_expire_lease_on_slow_link.md) |
+| `daemon_aborts_without_heap_memory` | Not attempted again: gRPC aborts at its first failed allocation |
