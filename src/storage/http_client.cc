@@ -354,6 +354,11 @@ absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
   }
 }
 
+absl::Status MakeResponseError(const HttpResponse& response, const std::string& message) {
+  return IsTemporaryStatus(response.status_code) ? absl::UnavailableError(message)
+                                                 : absl::FailedPreconditionError(message);
+}
+
 void SetDefaultCertificatePath(const std::string& path) {
   GetClientState().certificate_path = path;
 }

@@ -59,6 +59,10 @@ struct HttpRequest {
 absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
                                              const StorageAccess& access);
 
+// Returns Unavailable if `response` has a status that SendHttpRequest has repeated in vain, and
+// otherwise FailedPrecondition.
+absl::Status MakeResponseError(const HttpResponse& response, const std::string& message);
+
 // Replaces the system's trusted certificates, which a worker's file view may lack. Call it first.
 void SetDefaultCertificatePath(const std::string& path);
 

@@ -168,7 +168,8 @@ absl::Status CheckS3Response(const HttpResponse& response,
   if (code == "RequestTimeTooSkewed" || HasSkewedClock(response)) {
     return absl::UnavailableError(cause + "; synchronize the clock of the host that has sent it");
   }
-  return absl::FailedPreconditionError(cause + SuggestRemedy(response, code, credentials));
+  if (IsTemporaryS3Error(response)) return absl::UnavailableError(cause);
+  return MakeResponseError(response, cause + SuggestRemedy(response, code, credentials));
 }
 
 std::string FindXmlText(const std::string& xml, const char* name) {

@@ -52,9 +52,11 @@ absl::Status CheckResponse(const proto::Location& location, const HttpResponse& 
   if (HasContent(response)) return absl::OkStatus();
   // The body can repeat the URL's query.
   const bool is_denied = response.status_code == 401 || response.status_code == 403;
-  return absl::FailedPreconditionError(absl::StrCat(
-      "status ", response.status_code, response.status_code == 404 ? ", not found" : "",
-      is_denied ? ", access denied; the URL's credentials are missing, wrong or expired" : ""));
+  return MakeResponseError(
+      response,
+      absl::StrCat(
+          "status ", response.status_code, response.status_code == 404 ? ", not found" : "",
+          is_denied ? ", access denied; the URL's credentials are missing, wrong or expired" : ""));
 }
 
 // Returns the size of the whole resource, if `response` states it.

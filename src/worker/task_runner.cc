@@ -20,6 +20,7 @@
 #include "genomics/reads/task_payload.h"
 #include "guest/malloc_ptr.h"
 #include "guest/process_calls.h"
+#include "protocol/full_disk_error.h"
 #include "protocol/map/channel_protocol.h"
 #include "protocol/map/file_log_format.h"
 #include "protocol/task_files.h"
@@ -260,8 +261,10 @@ class TaskExecution {
   absl::Status MakeCrashError() const {
     std::string log_tail = AbbreviateLog(log_tail_, kCrashLogBytes);
     absl::StripTrailingAsciiWhitespace(&log_tail);
-    return absl::UnknownError(
-        absl::StrCat(crash_reason_, log_tail.empty() ? "" : "; its log ends with:\n", log_tail));
+    const bool is_host_fault = crash_reason_.find(kFullDiskReason) != std::string::npos;
+    return {
+        is_host_fault ? absl::StatusCode::kUnavailable : absl::StatusCode::kUnknown,
+        absl::StrCat(crash_reason_, log_tail.empty() ? "" : "; its log ends with:\n", log_tail)};
   }
 
   absl::Status InspectRun() {

@@ -1,8 +1,11 @@
 """Jobs whose controller, submitter or etcd is lost."""
 
+import os
+import signal
 import subprocess
 
 import pytest
+from jobs.job_samples import Sample
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
 from local_pool import wait_until
 
@@ -93,3 +96,37 @@ def test_queued_and_new_jobs_wait_through_a_lost_quorum(site):
         assert process.returncode == 0, stderr
     for sample in samples:
         site.assert_job_succeeds(wait_until(lambda: site.list_jobs(sample))[0]["job_id"], sample)
+
+
+def test_successor_runs_no_finished_task_again(site):
+    """A second run of the first task would fail."""
+    sample, gate_path = site.create_gated_sample()
+    (marker_path := gate_path.with_suffix(".marker")).write_text("y")
+    commands = {0: f"check {marker_path}", 199_999: f"wait {gate_path}"}
+    sample = Sample(sample.output_path, 200_000, commands)
+    job_id = site.submit_job(sample)
+    wait_until(lambda: site.pool.read_json("inspect", job_id)["read_count"], 120)
+    marker_path.write_text("n")
+    host = site.pool.read_json("inspect", job_id)["controller_host"]
+    command = ("pgrep", f"--parent={site.pool.get_daemon_pid(host)}", "--full", "run-job")
+    os.kill(int(subprocess.check_output(command)), signal.SIGKILL)
+    wait_until(lambda: site.run_command("logs", job_id).stdout.count("controller of epoch") == 2)
+    gate_path.unlink()
+    site.assert_job_succeeds(job_id, sample)
+
+
+@pytest.mark.parametrize("has_merged_file", [False, True], ids=["sorted_runs", "merged_file"])
+def test_full_disk_of_the_only_clone_only_delays_a_job(create_pool, has_merged_file):
+    pool = create_pool(4, settings={"min_free_disk_mib": 16}, disk_mib=128)
+    with open_job_site(pool) as site:
+        sample, gate_path = site.create_gated_sample(".sam" if has_merged_file else ".bam")
+        options = ["--clone-hosts=host[1-3]"]
+        if has_merged_file:
+            command = site.format_classifier_command("positions")
+            site.run_command("serve", "classifier", "--detach", "--", *command)
+            options += ["--parent=classifier", f"--file-prefix={sample.output_path}."]
+        job_id = site.submit_job(sample, *options)
+        (clone,) = pool.read_json("inspect", site.wait_until_running(sample)["fork_id"])["members"]
+        pool.inject_fault(clone["host"], "fill-disk")
+        gate_path.unlink()
+        site.assert_job_succeeds(job_id, sample)

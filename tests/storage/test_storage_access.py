@@ -118,3 +118,20 @@ def test_job_outlasts_an_unreachable_network(create_pool, tmp_path):
             process.wait(6)  # The outage. An unknown server gets 2 s.
         pool.delete_input_rules(SERVER_NODE)
         job.assert_success(process)
+
+
+def test_detached_job_starts_again_if_its_controller_cannot_write_a_part(server, tmp_path):
+    """This error has the status code of an outage, without its two minutes of repetitions."""
+    upload_ids = []
+
+    def refuse_first_upload(request):
+        if request.get_phase() == "write":
+            upload_ids.append(request.path.partition("uploadId=")[2])
+            if upload_ids[-1] == upload_ids[0]:
+                return create_s3_error(403, "RequestTimeTooSkewed")
+        return job.proxy.forward_request(request)
+
+    with create_storage_job(server, tmp_path, create_copy_scenario(24_000), "http", "s3") as job:
+        job.proxy.handle_request = refuse_first_upload
+        job_id = job.start_map("--detach").communicate(timeout=120)[0].strip()
+        job.assert_success(job.pool.start_command("wait", job_id))

@@ -56,7 +56,10 @@ std::shared_ptr<const FileChanges> TaskProcess::GetFileChanges() {
 
 absl::Status TaskProcess::WaitForOutcome() {
   if (const std::string reason = GetFailureReason(process_->WaitForExit()); !reason.empty()) {
-    KillNamespace(MakeGuestError(ECHILD, reason));
+    // A program that checks its writes fails by itself on a full disk.
+    const absl::Status disk_status = process_->GetView().layers.CheckDiskSpace();
+    KillNamespace(MakeGuestError(
+        ECHILD, disk_status.ok() ? reason : absl::StrCat(reason, "; ", disk_status.message())));
   }
   // Background processes can have read inherited files since the exit.
   if (WaitForFileGuards()) {

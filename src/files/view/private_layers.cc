@@ -11,6 +11,7 @@
 #include "files/file_lookup.h"
 #include "process/directory_identity.h"
 #include "process/mounts.h"
+#include "protocol/full_disk_error.h"
 
 namespace flockfork {
 namespace {
@@ -99,8 +100,7 @@ absl::Status PrivateLayers::CheckDiskSpace() const {
     }
     SampleSubvolumeQuota(fd);
     if (GetFullDiskCount() != initial_full_count_) {
-      return absl::ResourceExhaustedError(
-          "the host's data_directory has been full, so the process's files can be incomplete");
+      return absl::ResourceExhaustedError(kFullDiskReason);
     }
   }
   return absl::OkStatus();

@@ -155,7 +155,7 @@ absl::Status OutputDriver::HandleFullDisk(const proto::TaskSummary& report) {
   const absl::MutexLock lock(&mutex_);
   full_hosts_.insert(report.host());
   if (full_hosts_.size() >= std::min(clone_count, max_clone_count_)) {
-    return absl::FailedPreconditionError(report.failure().message());
+    return absl::UnavailableError(report.failure().message());  // A detached job forks again.
   }
   ExcludeWorker(report.worker_id());
   return absl::OkStatus();
@@ -311,6 +311,8 @@ void OutputDriver::WritePart(proto::WriteRequest request, bool is_local,
       *summary->mutable_receipt() = *receipt;
       sink_.KeepPartBytes(request, *bytes);
     } else {
+      // The summary has no status code, by which a detached job starts again.
+      if (IsHostStorageError(receipt.status())) queue_.FailJob(receipt.status());
       *summary->mutable_failure() = DescribeWriteFailure(receipt.status(), request.destination());
     }
     HandleEvent([&] { on_finish(summary); });
