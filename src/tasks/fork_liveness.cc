@@ -1,5 +1,7 @@
 #include "tasks/fork_liveness.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "cluster/guest_error.h"
 #include "cluster/member/member_rules.h"
@@ -38,6 +40,15 @@ absl::Status DescribeEnd(const ForkState& state) {
   return MakeGuestError(EHOSTDOWN, kAllFinalMessage);
 }
 
+// Clones end by themselves if the queue's host stays unreachable, although the queue may survive.
+bool IsAbandoned(const ForkState& state) {
+  if (state.record.is_killed()) return state.record.kill_cause() != proto::ForkRecord::KILL_REQUEST;
+  if (!state.IsCommitted() || state.members.size() < 2) return false;
+  const auto last_clone = std::ranges::max_element(state.members.begin() + 1, state.members.end(),
+                                                   {}, &proto::MemberRecord::ended_unix_us);
+  return last_clone->failure_reason() == kTaskQueueEndedReason;
+}
+
 TimePoint GetQueueDeadline(const proto::ForkRecord& record) {
   if (record.queue_timeout_ms() == 0) return TimePoint::max();
   return Clock::now() + std::chrono::milliseconds(record.queue_timeout_ms()) -
@@ -58,8 +69,7 @@ absl::StatusOr<bool> ForkLiveness::CheckForks(const std::set<std::string>& fork_
     if (!state.ok()) return false;
     if (IsLaunching(state->record)) WatchQueuedFork(*state);
     if (MayRunClones(*state)) return true;
-    const bool is_abandoned = state->record.kill_cause() != proto::ForkRecord::KILL_REQUEST;
-    failure = is_abandoned && resets_if_abandoned_
+    failure = IsAbandoned(*state) && resets_if_abandoned_
                   ? MakeGuestError(ECONNRESET, "every host of the fork was lost")
                   : DescribeEnd(*state);
   }

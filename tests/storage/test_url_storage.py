@@ -259,6 +259,30 @@ def test_signal_leaves_no_upload(create_job, signal_number):
     assert job.read_output() == PREVIOUS_MAP_OUTPUT
 
 
+def test_job_forks_again_after_its_workers_have_given_up_its_host(create_pool, tmp_path):
+    pool = create_pool(4)
+    scenario = create_copy_scenario(MULTIPART_RECORD_COUNT)
+    with (
+        run_s3_server(StorageNetwork(pool)) as server,
+        create_storage_job(server, tmp_path, scenario, "file", "s3") as job,
+    ):
+        with block_phase(job, "write") as is_blocked:
+            command = ("local", "exec", "host0", "--", pool.flockfork_path, "map")
+            arguments = job.format_arguments("--fork-timeout-ms=60000")
+            process = pool.start_command(*command, *arguments, env=pool.environment | job.variables)
+            assert is_blocked.wait(120)
+            (fork,) = pool.read_json("forks")
+            pool.inject_fault("host0", "pause")
+
+            def are_clones_final():
+                clones = pool.read_json("inspect", fork["fork_id"])["members"]
+                return all(clone["state"] == "failed" for clone in clones)
+
+            wait_until(are_clones_final, timeout_seconds=120)
+        pool.inject_fault("host0", "resume")
+        job.assert_success(process)
+
+
 def test_worker_aborts_the_upload_of_a_lost_submitter(create_pool, tmp_path):
     pool = create_pool(4)
     scenario = create_copy_scenario(MULTIPART_RECORD_COUNT)
