@@ -13,6 +13,8 @@ Found once on 64 machines: 4.5 GiB for 200 million reads, from the submitter's f
 | 16 million | 16 | 349 | 195 | |
 | 64 million | 4 | 501 | 289 | |
 
+A consumer that reads nothing for 20 s adds nothing either: 8 million reads took 125 MiB with 2 clones, and 134 MiB with 8.
+
 **Cause.** No state grows with the number of tasks to that extent, and more than four clones add nothing. What grows is the size of a few buffers: up to four local scans of up to 16 MiB of gzip for each mate,
 and six loaded outputs, whose tasks grow with the square root of the input up to their limit. About 40% is freed memory that glibc keeps in the arenas of short-lived threads.
 A machine with more cores has more arenas, and SAM of pairs has larger outputs. That may explain the 4.5 GiB, but was not shown.

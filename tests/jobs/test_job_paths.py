@@ -151,6 +151,18 @@ def test_job_key_compares_the_targets_of_links_that_exist(site, name):
     assert "other inputs or another output" in result.stderr
 
 
+def test_job_key_compares_the_target_of_each_lane(site):
+    sample, other_sample = site.create_sample(), site.create_sample()
+    first_lane, link = sample.input_path, sample.input_path.with_name("second.fq")
+    link.symlink_to(site.create_sample().input_path)
+    sample.input_path = f"{first_lane},{link}"
+    site.run_command("wait", site.submit_job(sample, f"--job-key={link}"))
+    link.unlink()
+    link.symlink_to(other_sample.input_path)
+    result = site.run_map(sample, "--detach", f"--job-key={link}", check=False)
+    assert "other inputs or another output" in result.stderr
+
+
 @pytest.fixture
 def kraken_job(site, index_directory):
     """Returns a shared directory, the options of `map` and the command."""

@@ -1,9 +1,13 @@
 """Expected failures for the README's known issues of outputs in S3."""
 
+import contextlib
+import http.client
 import subprocess
 
 import pytest
-from storage.s3_server import run_s3_server
+from storage.fault_proxy import run_fault_proxy
+from storage.publication_jobs import BAM, STEPS, PublicationJob, is_published
+from storage.s3_server import MINIO_PORT, run_s3_server
 from storage.storage_faults import lose_part
 from storage.storage_jobs import create_copy_scenario, create_storage_job
 from storage.storage_network import StorageNetwork
@@ -40,3 +44,26 @@ def test_attached_job_survives_a_lost_part_without_a_copy(server, tmp_path):
         if "part 2 is missing" in result.stderr:
             raise KnownBugError(result.stderr)
         assert job.read_output() == job.scenario.expected_output, result.stderr
+
+
+def test_repeated_part_that_overlaps_the_completion_leaves_no_upload(server):
+    def commit_during_write(request):
+        write = next(other for other in proxy.requests if other.get_phase() == "write")
+        connection = http.client.HTTPConnection(server.network.address, MINIO_PORT)
+        with contextlib.closing(connection):
+            server.network.call_inside(connection.connect)
+            # MinIO asks for the body once it has found the upload.
+            headers = write.headers | {"expect": "100-continue"}
+            connection.request("PUT", write.path, headers=headers)
+            assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")
+            response = proxy.forward_request(request)
+            connection.send(write.body)
+            connection.getresponse()
+        return response
+
+    with run_fault_proxy(server.network) as proxy:
+        job = PublicationJob(server, proxy)
+        job.intercept_step(STEPS["commit_output"], commit_during_write)
+        assert job.start_map().wait(120) == 0 and is_published(job.read_objects())
+    if uploads := server.list_uploads(f"{job.bucket_url}/{BAM}"):
+        raise KnownBugError(uploads)

@@ -95,19 +95,19 @@ class S3Server:
         rules = {"Rules": [{"ApplyServerSideEncryptionByDefault": default}]}
         self._call_api("put_bucket_encryption", bucket_url, ServerSideEncryptionConfiguration=rules)
 
-    def _list_uploads(self, url: str) -> Any:
+    def list_uploads(self, url: str) -> Any:
         """MinIO lists the unfinished uploads only by their whole key."""
         bucket, key = _parse_url(url).values()
         reply = self._call_api("list_multipart_uploads", f"s3://{bucket}", Prefix=key)
         return reply.get("Uploads", [])
 
     def abort_uploads(self, url: str) -> None:
-        for upload in self._list_uploads(url):
+        for upload in self.list_uploads(url):
             self._call_api("abort_multipart_upload", url, UploadId=upload["UploadId"])
 
     def count_uploads(self, url: str) -> int:
         upload_count = 0
-        for upload in self._list_uploads(url):
+        for upload in self.list_uploads(url):
             # A part that overlaps the end of its upload leaves MinIO a name that nobody can abort.
             with contextlib.suppress(self._client.exceptions.NoSuchUpload):
                 self._call_api("list_parts", url, UploadId=upload["UploadId"])
