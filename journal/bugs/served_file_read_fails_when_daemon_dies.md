@@ -33,6 +33,10 @@ a request, and so would never release the ring. A buffered read repeats its requ
 **The lost source of a task, fixed.** With a stopped init process, which like a killed one sends no signal in time, 3 of 16 children saw the failed read. The daemon now sends `SIGKILL` to
 each process of the namespace itself before it fails a read (the case `source_loss_without_init`).
 
+**A third attempt narrows the race.** Init registers the socket with an io_uring of its own. The kernel frees a ring's files in a worker, after an RCU grace period, and init kills the namespace meanwhile. The script showed the
+error in 6 of 8 runs before. With the ring it did so in none of 10, and in none of 10 with a busy process on the same CPU. The race remains if init is off its CPU for that whole period, so the script stays an expected failure, and no
+ordinary test has it. It costs one more ring for each restored process. A second process as the holder was rejected by reading: the kill of a whole cgroup ends it at the same time.
+
 **What remains open gives no wrong result.** The kernel fails a lookup only once the daemon has died, and every result and task output passes through that daemon.
 `test_clone_that_outlives_its_daemon_cannot_commit` shows the refusal, and that the next attempt's result counts. The clone can write to other systems for an instant, as a clone that is cut off can.
 

@@ -147,12 +147,21 @@ int32_t CreateGuestProcess() {
   while (true) InvokeSyscall(SYS_pause);
 }
 
+// If this process gets SIGKILL, it closes its files before it kills the namespace. The kernel frees
+// a ring's files only after an RCU grace period, so the pending FUSE requests fail that much later.
+void DelayFuseSocketRelease() {
+  static io_uring_params ring_parameters;
+  const int64_t ring_fd = InvokeSyscall(SYS_io_uring_setup, /*entries=*/1, &ring_parameters);
+  InvokeSyscall(SYS_io_uring_register, ring_fd, IORING_REGISTER_FILES, &kFuseSocketFd, /*count=*/1);
+}
+
 // Reaps the namespace's orphans until the daemon exits or closes the socket, which ends the
 // namespace.
 void ReapChildren(int32_t guest_pid) {
   const auto signal_fd = static_cast<int>(RequireSuccess(
       Step::kGuestExit,
       InvokeSyscall(SYS_signalfd4, -1, &kChildSignal, sizeof kChildSignal, SFD_NONBLOCK)));
+  DelayFuseSocketRelease();
   pollfd entries[3] = {{kSocketFd, POLLRDHUP, 0}, {kExitPipeFd, 0, 0}, {signal_fd, POLLIN, 0}};
   while (entries[0].revents == 0 && entries[1].revents == 0) {
     static signalfd_siginfo signal;
