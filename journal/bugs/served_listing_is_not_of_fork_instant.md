@@ -14,7 +14,7 @@ since.
 **Test.** `test_listing_lacks_no_file_of_the_fork_instant`, and `test_temporary_files_of_the_parent_stay_absent` for ordinary work.
 
 **Cost.** While a host serves a fork's files, each creation and deletion on it is an event for the daemon, and the fork keeps up to 32 MiB
-of them. The watch therefore starts at the first query, not at the capture. A clone that looks up an empty file which the parent has touched
+of them. The watch therefore starts at the first query, unless [that can come late](deletion_before_first_clone_is_absent.md). A clone that looks up an empty file which the parent has touched
 now fails.
 
 Timestamps cannot replace the watch: a directory whose last change was a removal may only have had a temporary file. So deletions stay

@@ -1,6 +1,7 @@
 """The access to served volumes and their replacement, on hosts that share no root directory."""
 
 import mmap
+import sys
 import tempfile
 from pathlib import Path
 
@@ -371,3 +372,20 @@ def test_rewrite_on_a_file_server_whose_clock_lags_fails_each_attempt(view):
         for clone_id in (1, 2):
             result = fork.evaluate("Path('server/written').read_text()", clone_id)
             assert CHANGE_MESSAGE in result["failure"]
+
+
+def test_deletion_before_the_first_clone_starts_is_noticed(view):
+    view.run_script("mkdir data; echo text >data/input")
+    script = """import flockfork, os
+with flockfork.fork(2, timeout=60) as blocker:
+    blocker.receive_message() if blocker.is_clone else None
+    values = flockfork.imap(os.path.exists, ["data/input"], clone_count=1, max_attempts=1)
+    os.unlink("data/input")
+    blocker.kill_clones()
+    try:
+        print(*values)
+    except flockfork.FlockforkError as error:
+        print(error)
+    blocker.close()"""
+    output = view.run_flockfork("run", "--", sys.executable, "-c", script).stdout
+    assert output == "True\n" or CHANGE_MESSAGE in output

@@ -50,6 +50,7 @@ class ForkLaunch {
   bool IsReservationOverdue() const;
   absl::Status DescribeQueueTimeout() const;
   absl::Status CheckCancellation() const;
+  void CreateFileReaders();
   absl::Status OpenImage(const proto::PageGroup& group);
   absl::StatusOr<ForkState> CommitMembers(std::span<const proto::HostReference> hosts);
   void StartCoordinator(ForkState state);
@@ -70,6 +71,7 @@ class ForkLaunch {
   SharedCapturedImage captured_image_;
   bool checks_source_ = false;  // Set once no other thread calls CheckCancellation.
   const MonitoredPageSource* page_source_ = nullptr;  // Owned by image_.
+  std::shared_ptr<ReaderPool> readers_;               // Null for a stored image.
   std::shared_ptr<const ForkImage> image_;
   ForkParticipant::Reference participant_;
   std::atomic<bool> has_reported_success_ = false;
@@ -102,6 +104,7 @@ absl::Status ForkLaunch::RunSequence(PendingImage& pending) {
   }
   FF_RETURN_IF_ERROR(creation);
   FF_RETURN_IF_ERROR(placement);
+  CreateFileReaders();
   FF_ASSIGN_OR_RETURN(task_source_, FindTaskSource(context_, record_.task_queue_id(),
                                                    request_.task_host_name, deadline_));
   if (task_source_.queue_id() != 0) *record_.mutable_task_queue_host() = task_source_.host();
@@ -202,6 +205,7 @@ absl::Status ForkLaunch::WaitForAdmission(const absl::Status& failure) {
   if (record_.is_elastic() ? selector.HasPersistentFailures() : Clock::now() >= deadline_)
     return failure;
   provisioner_->CancelReservations();
+  if (readers_ != nullptr) readers_->StartRemovalWatch();
 
   const TimePoint deadline = GetQueueDeadline();
   const auto check_wait = [&]() -> absl::Status {
@@ -267,6 +271,18 @@ absl::Status ForkLaunch::CheckCancellation() const {
   return grant_waiter_ ? grant_waiter_->CheckRecord() : absl::OkStatus();
 }
 
+void ForkLaunch::CreateFileReaders() {
+  if (captured_image_->file_roots == nullptr) return;
+  const auto parent_pid = static_cast<pid_t>(record_.parent_pid());
+  readers_ =
+      std::make_shared<ReaderPool>(captured_image_->file_roots, *captured_image_->descriptor,
+                                   std::bind_front(ListProcessTree, parent_pid),
+                                   NameLog::Options{context_.config.data_directory / "served-names",
+                                                    record_.owner_uid(), parent_pid});
+  // The parent continues before any clone has started.
+  if (record_.is_elastic()) readers_->StartRemovalWatch();
+}
+
 absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   proto::Descriptor descriptor = *captured_image_->descriptor;
   if (captured_image_->is_stored) FF_RETURN_IF_ERROR(ServeUnsharedMounts(descriptor));
@@ -294,13 +310,7 @@ absl::Status ForkLaunch::OpenImage(const proto::PageGroup& group) {
   auto page_source = std::make_shared<MonitoredPageSource>(captured_image_->pages);
   page_source_ = page_source.get();
   std::shared_ptr<FileOrigin> file_origin = captured_image_->stored_files;
-  if (const auto& roots = captured_image_->file_roots) {
-    const auto parent_pid = static_cast<pid_t>(record_.parent_pid());
-    file_origin = std::make_shared<ReaderPool>(
-        roots, descriptor, std::bind_front(ListProcessTree, parent_pid),
-        NameLog::Options{context_.config.data_directory / "served-names", record_.owner_uid(),
-                         parent_pid});
-  }
+  if (readers_ != nullptr) file_origin = readers_;
   FF_ASSIGN_OR_RETURN(image_, OpenForkImage(context_.pager, context_.files, std::move(spec), group,
                                             std::move(page_source), std::move(file_origin),
                                             captured_image_->is_source_lost));

@@ -120,10 +120,18 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
   reader_released_.NotifyOne();
 }
 
+void ReaderPool::StartRemovalWatch() {
+  if (roots_->mount_watch == nullptr) return;
+  absl::call_once(removal_watch_flag_, [this] {
+    removal_watch_.emplace(roots_->directories.at("/").Get(),
+                           roots_->mount_watch->GetInitialMounts(), RemovalWatch::Limits());
+  });
+}
+
 void ReaderPool::StartWatches() {
   if (roots_->mount_watch == nullptr) return;
   const MountTable& mounts = roots_->mount_watch->GetInitialMounts();
-  removal_watch_.emplace(roots_->directories.at("/").Get(), mounts, RemovalWatch::Limits());
+  StartRemovalWatch();
   if (name_log_options_.has_value()) {
     name_log_.emplace(*name_log_options_, roots_->fork_time_ns, roots_->is_backdated);
   }

@@ -31,6 +31,8 @@ class ReaderPool final : public FileOrigin {
   ~ReaderPool() override;
 
   absl::StatusOr<proto::FileResult> AnswerQuery(const proto::FileQuery& query) override;
+  // For a fork whose first query can come late. That query starts the watch otherwise.
+  void StartRemovalWatch();
 
  private:
   class Reader;
@@ -56,6 +58,7 @@ class ReaderPool final : public FileOrigin {
   ProcessLister list_processes_;
   std::optional<NameLog::Options> name_log_options_;
   std::optional<NameLog> name_log_;
+  absl::once_flag removal_watch_flag_;
   std::optional<RemovalWatch> removal_watch_;
   std::optional<MappedWriteWatch> mapped_write_watch_;
 
