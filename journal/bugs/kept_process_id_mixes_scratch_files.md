@@ -18,7 +18,7 @@ and 175, 143 and 149 ms after it, on a loaded machine. Daemons of earlier releas
 
 A program can both compare the ID with a stored one, as a thread pool does, and name a file after it. No value of `getpid` is right for both uses, so only the collision itself can be refused.
 
-**Fix for Python's `open`.** In a clone that keeps the ID, a truncating `open` of a path that contains the ID first sets an extended attribute with the IDs of the fork and the clone. Another clone of that fork gets
+**Fix for Python's `open`.** In a clone that keeps the ID, a truncating `open` of a file whose own name contains the ID first sets an extended attribute with the IDs of the fork and the clone. Another clone of that fork gets
 `FileExistsError` before it has truncated the file. Files of one clone, of a restarted attempt or of an earlier fork, and appends, are unaffected. A lock instead of the attribute would need an open descriptor,
 which keeps a deleted file's space, and on NFS its directory.
 
@@ -26,7 +26,7 @@ which keeps a deleted file's space, and on NFS its directory.
 
 **Test.** `test_clones_with_one_process_id_do_not_share_a_file_named_after_it`, which failed on the old code.
 
-**Open** (`threaded_clones_mix_scratch_files.sh`, an expected failure): files that native code or a child process writes, a collision with the parent, an ID below 300, and file systems without user attributes.
+**Open** (`threaded_clones_mix_scratch_files.sh`, an expected failure): files that native code or a child process writes, a directory that is named after the ID, which the parent may have made for all clones, a collision with the parent, an ID below 300, and file systems without user attributes.
 
 
 | Option | Verdict |

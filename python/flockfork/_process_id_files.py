@@ -47,7 +47,8 @@ class _GuardedOpen:
         has_path = isinstance(file, (str, bytes, os.PathLike))
         has_opener = len(arguments) > 5 or keywords.get("opener") is not None
         if has_path and not has_opener and isinstance(mode, str) and "w" in mode:
-            if self._pattern.search(path := os.fsencode(file)):
+            # The parent may have named a directory after its ID, for all clones.
+            if self._pattern.search(os.path.basename(path := os.fsencode(file))):
                 self._claim_file(path)
         return self._open_file(file, mode, *arguments, **keywords)
 

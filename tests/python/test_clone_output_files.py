@@ -203,9 +203,11 @@ def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_scrip
         import pickle, threading
         threading.Thread(target=threading.Event().wait, daemon=True).start()
         path = pathlib.Path(f"scratch.{os.getpid()}")
+        (directory := pathlib.Path(f"job.{os.getpid()}")).mkdir()
         def write_files(clone_id):
             for _ in range(2):
                 pathlib.Path(f"{path}.{clone_id}").write_text("own")
+            (directory / "marker").write_text("shared")
             with open(f"{path}.log", "a") as log:
                 log.write("x")
             assert pickle.loads(pickle.dumps(open)) is open
