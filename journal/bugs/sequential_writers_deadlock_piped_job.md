@@ -6,9 +6,14 @@ Found by a tester (a model), in a review of [the fix for piped jobs](piped_jobs_
 
 **Cause.** The reader forks after the first writer's bytes, and keeps its idle last clone. `PipelineGuard` acts only before the fork and while that is queued.
 
-**Fix.** Every 3 s, a reader without an unfinished task and with an empty pipe looks for another job of its user that writes to a stream and whose fork is queued. It then closes its queue, which ends its fork.
-Its next task, or the end of its input, forks again. While that fork waits, the pipe is spooled as before.
+**Fix.** Every 3 s, a reader without an unfinished task looks in `/proc` for a `map` that writes to its empty pipe, also through the standard output of other processes, and whose fork is queued. Such a `map` has a thread with a known name.
+The reader then closes its queue, which ends its fork. Its next task, or the end of its input, forks again, without a queue timeout. While that fork waits, the pipe is spooled as before.
 
-**Cost.** A fork for each such writer. The released fork is listed as failed. An unrelated job that writes to a stream has the same effect, and gets a host that was idle.
+The first version released its host for any queued job of its user that writes to a stream. A reviewer (a model) showed two regressions. `cat <(producer | map) <(map)` hung, because the second job kept that host.
+And an unrelated job made a running one fail, by its queue timeout or because its resident parent had ended.
 
-**Test.** `test_piped_job_gives_its_host_to_a_later_writer`.
+**Cost.** A fork for each such writer. The released fork is listed as failed.
+
+**Limits.** A reader still fails if it has released its fork and its attached resident parent ends. A writer on another host, as behind `ssh`, is not found.
+
+**Test.** `test_piped_job_gives_its_host_to_a_later_writer`, `test_piped_job_keeps_its_host_beside_an_unrelated_job`.

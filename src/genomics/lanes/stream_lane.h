@@ -23,6 +23,7 @@ class StreamLane : public LaneFile {
   absl::StatusOr<size_t> ReadBytes(std::span<char> buffer,
                                    const std::stop_token& stop_token) override;
 
+  int GetFd() const { return fd_.Get(); }
   bool IsPipe() const;  // Or a socket.
   // Whether the writer has sent bytes that are unread, or has ended.
   bool IsReadable();

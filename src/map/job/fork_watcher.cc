@@ -1,9 +1,12 @@
 #include "map/job/fork_watcher.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "client/forgotten_fork.h"
+#include "map/job/pipe_writers.h"
 #include "store/fork_state.h"
 
 namespace flockfork {
@@ -69,6 +72,7 @@ void WatchWaitReason(const AdminClient& client, const std::string& fork_id, JobS
     const auto fork = client.InspectFork(fork_id);
     state.UpdateValue([&](JobProgress& progress) {
       if (!fork.ok() || fork->wait_reason().empty() || has_left_queue(progress)) return;
+      pthread_setname_np(pthread_self(), kQueuedThreadName);
       progress.fork.wait_reason = absl::StrCat("queued, ", fork->wait_reason());
     });
   }

@@ -133,6 +133,8 @@ void JobQueue::ForkProgram(bool is_replacement,
   if (is_replacement) {
     ff_fork_attributes& attributes = command.parameters.attributes;
     attributes.flags |= guest_protocol::kIgnoreDrain | FF_FORK_FILE_TIME;
+    // The job would still have its hosts, had it not released them.
+    if (released_generation_ != 0) attributes.queue_timeout_ms = 0;
     attributes.file_time_ns = ParseCallUnixMicroseconds(first_fork_id_) * 1000;
   }
   driver_.RunOnWorker(std::move(on_finish), [this, command] {

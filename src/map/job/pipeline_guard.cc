@@ -1,10 +1,13 @@
 #include "map/job/pipeline_guard.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <thread>
 
 #include "client/job_client.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -28,43 +31,39 @@ void PipelineGuard::AddPipes(const std::vector<LaneFiles>& lanes_by_input) {
   }
 }
 
-std::vector<proto::JobSummary> PipelineGuard::ListOtherStreamWriters() const {
+bool PipelineGuard::HasOtherStreamWriter() const {
   const auto jobs =
       JobClient(client_.GetSocketPaths())
           .ListJobs(1U << proto::JobSummary::QUEUED | 1U << proto::JobSummary::RUNNING);
   const std::string job_id = state_.ReadValue(&JobProgress::job_id);
-  std::vector<proto::JobSummary> writers;
-  for (const std::string& bytes : jobs.value_or(std::vector<std::string>())) {
-    proto::JobSummary job;
-    if (!job.ParseFromString(bytes) || job.is_detached() || job.job_id() == job_id) continue;
-    std::error_code error;
-    if (job.output() == "-" || job.output() == "/dev/stdout" ||
-        job.output().starts_with("/dev/fd/") ||
-        is_fifo(std::filesystem::path(job.working_directory()) / job.output(), error)) {
-      writers.push_back(std::move(job));
-    }
-  }
-  return writers;
+  return jobs.ok() && std::ranges::any_of(*jobs, [&job_id](const std::string& bytes) {
+           proto::JobSummary job;
+           if (!job.ParseFromString(bytes) || job.is_detached() || job.job_id() == job_id) {
+             return false;
+           }
+           std::error_code error;
+           return job.output() == "-" || job.output() == "/dev/stdout" ||
+                  job.output().starts_with("/dev/fd/") ||
+                  is_fifo(std::filesystem::path(job.working_directory()) / job.output(), error);
+         });
 }
 
-bool PipelineGuard::IsWaitingForHosts(const proto::JobSummary& job) const {
-  if (job.fork_id().empty()) return false;
-  const auto fork = client_.InspectFork(job.fork_id());
-  return fork.ok() && fork->record().phase() == proto::ForkRecord::QUEUED;
+PipeNames PipelineGuard::ListPipeNames(bool omits_readable_pipes) const {
+  PipeNames names;
+  for (StreamLane* const pipe : pipes_) {
+    if (omits_readable_pipes && pipe->IsReadable()) continue;
+    const auto name = ReadProcLink(getpid(), absl::StrCat("fd/", pipe->GetFd()));
+    if (name.ok()) names.insert(*name);
+  }
+  return names;
 }
 
 void PipelineGuard::ReleaseForkWhileStarved(JobQueue& queue) const {
-  const auto is_starved = [&] {
-    return queue.IsIdle() && !std::ranges::all_of(pipes_, &StreamLane::IsReadable);
-  };
   while (!state_.WaitUntil(&JobProgress::is_final, Clock::now() + kStarvationCheckInterval)
               .value_or(true)) {
-    if (is_starved() &&
-        std::ranges::any_of(ListOtherStreamWriters(),
-                            std::bind_front(&PipelineGuard::IsWaitingForHosts, this)) &&
-        is_starved()) {
-      queue.ReleaseIdleFork();
-    }
+    if (!queue.IsIdle()) continue;
+    const PipeNames empty_pipes = ListPipeNames(/*omits_readable_pipes=*/true);
+    if (!empty_pipes.empty() && HasQueuedWritingCommand(empty_pipes)) queue.ReleaseIdleFork();
   }
 }
 
@@ -86,7 +85,8 @@ void PipelineGuard::SpoolWhileQueued() const {
     return !progress.fork.wait_reason.empty();
   };
   while (state_.WaitUntil(is_queued).ok()) {
-    const bool should_spool = HasOtherStreamWriter();
+    const bool should_spool =
+        HasOtherStreamWriter() || HasWritingCommand(ListPipeNames(/*omits_readable_pipes=*/false));
     for (const TimePoint deadline = Clock::now() + kListingInterval;
          Clock::now() < deadline && state_.ReadValue(is_queued);) {
       bool has_spooled = false;

@@ -4,7 +4,7 @@
 #include "genomics/lanes/stream_lane.h"
 #include "map/job/job_queue.h"
 #include "map/job/job_state.h"
-#include "proto/job_records.pb.h"
+#include "map/job/pipe_writers.h"
 
 namespace flockfork {
 
@@ -27,15 +27,14 @@ class PipelineGuard {
   void SpoolWhileQueued() const;
 
   // Runs until the job ends. Ends its fork while that is idle, a pipe is empty, and the fork of a
-  // possible writer waits for hosts.
+  // job that writes to such a pipe waits for hosts.
   void ReleaseForkWhileStarved(JobQueue& queue) const;
 
   bool HasPipes() const { return !pipes_.empty(); }
 
  private:
-  std::vector<proto::JobSummary> ListOtherStreamWriters() const;
-  bool HasOtherStreamWriter() const { return !ListOtherStreamWriters().empty(); }
-  bool IsWaitingForHosts(const proto::JobSummary& job) const;
+  bool HasOtherStreamWriter() const;
+  PipeNames ListPipeNames(bool omits_readable_pipes) const;
 
   const AdminClient& client_;
   const JobState& state_;

@@ -1,0 +1,15 @@
+# A job that read another's merged file from a FIFO hung on a full pool
+
+Found by a tester (a model) of clients.
+
+**Symptom.** With bowtie2's `--un` as the FIFO of a second job and room for one clone, both wait forever.
+
+**Cause.** [`PipelineGuard`](piped_jobs_deadlock_on_full_pool.md) recognized a writer only by its `--output`. A job's record does not name its merged files.
+
+**Fix.** A queued reader also buffers a pipe that another `flockfork` process has open for writing. An idle reader [gives up its host](sequential_writers_deadlock_piped_job.md) for a queued job that has the FIFO open, or its name as an argument.
+
+**Cost.** A scan of `/proc` every 5 s while such a job is queued.
+
+**Limit.** By reading, a reader that forks first still waits forever for a writer that has neither, as with a resident parent.
+
+**Test.** `test_merged_file_can_be_the_fifo_of_another_job`.

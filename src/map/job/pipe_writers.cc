@@ -1,0 +1,85 @@
+#include "map/job/pipe_writers.h"
+
+#include <absl/strings/match.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "system/process_list.h"
+
+namespace flockfork {
+namespace {
+
+std::vector<int> ListEntries(pid_t pid, absl::string_view name) {
+  return ListProcDirectory(pid, name).value_or(std::vector<int>());
+}
+
+// `mode` is S_IRUSR or S_IWUSR. Standard error carries no records.
+PipeNames ListOpenFiles(pid_t pid, mode_t mode) {
+  PipeNames names;
+  for (const int fd : ListEntries(pid, "fd")) {
+    const std::string entry = absl::StrCat("fd/", fd);
+    struct stat status {};
+    if (fd != STDERR_FILENO && lstat(GetProcPath(pid, entry).c_str(), &status) == 0 &&
+        (status.st_mode & mode) != 0) {
+      names.insert(ReadProcLink(pid, entry).value_or(""));
+    }
+  }
+  return names;
+}
+
+bool WritesToPipes(pid_t pid, const PipeNames& pipes) {
+  return std::ranges::any_of(ListOpenFiles(pid, S_IWUSR),
+                             [&pipes](const std::string& name) { return pipes.contains(name); });
+}
+
+bool NamesFifo(pid_t pid, const PipeNames& pipes) {
+  const std::string arguments = ReadProcFile(pid, "cmdline").value_or("");
+  return std::ranges::any_of(pipes, [&arguments](const std::string& name) {
+    return name.starts_with('/') &&
+           absl::StrContains(arguments, name.substr(name.rfind('/') + 1) + '\0');
+  });
+}
+
+bool IsQueued(pid_t pid) {
+  return std::ranges::any_of(ListEntries(pid, "task"), [](pid_t tid) {
+    return ReadProcFile(tid, "comm").value_or("").starts_with(kQueuedThreadName);
+  });
+}
+
+std::vector<pid_t> ListOtherCommands() {
+  const std::string command_name = ReadProcFile(getpid(), "comm").value_or("");
+  return FindProcesses([&command_name](pid_t pid) {
+    return pid != getpid() && ReadProcFile(pid, "comm").value_or("") == command_name;
+  });
+}
+
+}  // namespace
+
+bool HasWritingCommand(const PipeNames& pipes) {
+  return std::ranges::any_of(ListOtherCommands(),
+                             [&pipes](pid_t pid) { return WritesToPipes(pid, pipes); });
+}
+
+bool HasQueuedWritingCommand(PipeNames pipes) {
+  std::vector<pid_t> queued_pids = ListOtherCommands();
+  std::erase_if(queued_pids, std::not_fn(IsQueued));
+  if (queued_pids.empty()) return false;
+  // A process that writes the pipe through another descriptor can drive several unrelated jobs.
+  const auto is_filter = [&pipes](pid_t pid) {
+    return pipes.contains(ReadProcLink(pid, "fd/1").value_or(""));
+  };
+  for (size_t pipe_count = 0; std::exchange(pipe_count, pipes.size()) != pipes.size();) {
+    for (const pid_t pid : FindProcesses(is_filter)) {
+      for (const std::string& name : ListOpenFiles(pid, S_IRUSR)) {
+        if (name.starts_with("pipe:")) pipes.insert(name);
+      }
+    }
+  }
+  return std::ranges::any_of(queued_pids, [&pipes](pid_t pid) {
+    return WritesToPipes(pid, pipes) || NamesFifo(pid, pipes);
+  });
+}
+
+}  // namespace flockfork
