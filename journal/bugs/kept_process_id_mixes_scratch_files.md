@@ -22,7 +22,10 @@ A program can both compare the ID with a stored one, as a thread pool does, and 
 `FileExistsError` before it has truncated the file. Files of one clone, of a restarted attempt or of an earlier fork, and appends, are unaffected. A lock instead of the attribute would need an open descriptor,
 which keeps a deleted file's space, and on NFS its directory.
 
-**Cost.** Such a file keeps the attribute, and `open` is a wrapper in those clones. A job whose clones all truncate one log that is named after the ID now fails.
+The first version replaced `builtins.open`. A tester (a model) showed that a reference from before the fork was then no longer `open`, and could not be pickled. An audit hook does the check now.
+It must create the file in order to mark it, so it leaves out `os.open`, and callers whose code may pass an `opener`. An opener that `functools.partial` has bound to `open` is not seen, and its new file gets the default permissions.
+
+**Cost.** Such a file keeps the attribute, and each audited event of those clones calls the hook: `id` took 83 ns instead of 17 ns. A job whose clones all truncate one log that is named after the ID now fails.
 
 **Test.** `test_clones_with_one_process_id_do_not_share_a_file_named_after_it`, which failed on the old code.
 

@@ -200,17 +200,24 @@ def test_compressor_and_c_stream_on_pipes(run_script):
 
 def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_script):
     run_script("""
-        import pickle, threading
+        import pickle, tempfile, threading
         threading.Thread(target=threading.Event().wait, daemon=True).start()
         path = pathlib.Path(f"scratch.{os.getpid()}")
         (directory := pathlib.Path(f"job.{os.getpid()}")).mkdir()
-        def write_files(clone_id):
+        def write_files(clone_id, inherited_open=open):
             for _ in range(2):
                 pathlib.Path(f"{path}.{clone_id}").write_text("own")
             (directory / "marker").write_text("shared")
             with open(f"{path}.log", "a") as log:
                 log.write("x")
-            assert pickle.loads(pickle.dumps(open)) is open
+            assert pickle.loads(pickle.dumps(inherited_open)) is open
+            tempfile.NamedTemporaryFile(dir=directory).close()
+            opener = functools.partial(os.open, mode=0o600)
+            for file in (
+                open(f"{path}.{clone_id}.a", "w", opener=opener),
+                open(f"{path}.{clone_id}.b", "w", **{"opener": opener}),
+            ):
+                assert os.fstat(file.fileno()).st_mode & 0o777 == 0o600
             try:
                 for _ in range(2):
                     path.write_text(str(clone_id))
