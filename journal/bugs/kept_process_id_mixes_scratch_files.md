@@ -19,13 +19,13 @@ and 175, 143 and 149 ms after it, on a loaded machine. Daemons of earlier releas
 A program can both compare the ID with a stored one, as a thread pool does, and name a file after it. No value of `getpid` is right for both uses, so only the collision itself can be refused.
 
 **Fix for Python's `open`.** In a clone that keeps the ID, a truncating `open` of a file whose own name contains the ID first sets an extended attribute with the IDs of the fork and the clone. Another clone of that fork gets
-`FileExistsError` before it has truncated the file. Files of one clone, of a restarted attempt or of an earlier fork, and appends, are unaffected. A lock instead of the attribute would need an open descriptor,
+`FileExistsError` before it has truncated the file. Lock files, which clones share on purpose, are exempt by name. Files of one clone, of a restarted attempt or of an earlier fork, and appends, are unaffected. A lock instead of the attribute would need an open descriptor,
 which keeps a deleted file's space, and on NFS its directory.
 
 The first version replaced `builtins.open`. A tester (a model) showed that a reference from before the fork was then no longer `open`, and could not be pickled. An audit hook does the check now.
 It must create the file in order to mark it, so it leaves out `os.open`, and callers whose code may pass an `opener`. An opener that `functools.partial` has bound to `open` is not seen, and its new file gets the default permissions.
 
-**Cost.** Such a file keeps the attribute, and each audited event of those clones calls the hook: `id` took 83 ns instead of 17 ns. A job whose clones all truncate one log that is named after the ID now fails.
+**Cost.** Such a file keeps the attribute, and each audited event of those clones calls the hook: `id` took 83 ns instead of 17 ns. A job whose clones all truncate one log or other file that is named after the ID now fails.
 
 **Test.** `test_clones_with_one_process_id_do_not_share_a_file_named_after_it`, which failed on the old code.
 

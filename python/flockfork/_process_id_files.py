@@ -8,6 +8,7 @@ import errno
 import opcode
 import os
 import re
+import stat
 import sys
 from types import FrameType
 from typing import Any
@@ -15,6 +16,7 @@ from typing import Any
 _ATTRIBUTE_PREFIX = "user.flockfork."
 # Only the first processes of a PID namespace have smaller IDs, which are common as indexes too.
 _MIN_PROCESS_ID = 300
+_LOCK_PATTERN = re.compile(rb"(?i)(?<![a-z])(lock|lck)")
 # The attribute's name and value. Audit hooks cannot be removed, so a nested clone replaces them.
 _claim: tuple[str, bytes] | None = None
 
@@ -38,8 +40,9 @@ def _check_open(event: str, arguments: tuple[Any, ...]) -> None:
     if not isinstance(file, (str, bytes, os.PathLike)) or mode is None or not flags & os.O_TRUNC:
         return
     path = os.fsencode(file)
-    # The parent may have named a directory after its ID, for all clones.
-    if re.search(rb"(?<!\d)%d(?!\d)" % os.getpid(), os.path.basename(path)):
+    # The parent may have named a directory or a lock after its ID, for all clones.
+    name = os.path.basename(path)
+    if re.search(rb"(?<!\d)%d(?!\d)" % os.getpid(), name) and not _LOCK_PATTERN.search(name):
         if not os.path.isdir(path) and not _may_pass_opener(sys._getframe().f_back):
             _claim_file(path, *_claim)
 
@@ -58,6 +61,8 @@ def _claim_file(path: bytes, attribute_name: str, claimant: bytes) -> None:
     owner = claimant
     with contextlib.suppress(OSError):
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666))
+        if not os.stat(path).st_mode & stat.S_IWUSR:  # With this umask, only its creator can write.
+            os.unlink(path)
     with contextlib.suppress(OSError):  # The file system can lack such attributes.
         with contextlib.suppress(FileExistsError):
             os.setxattr(path, attribute_name, claimant, os.XATTR_CREATE)

@@ -207,6 +207,7 @@ def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_scrip
         def write_files(clone_id, inherited_open=open):
             for _ in range(2):
                 pathlib.Path(f"{path}.{clone_id}").write_text("own")
+            open(f"{path}.lock", "w").close()
             (directory / "marker").write_text("shared")
             with open(f"{path}.log", "a") as log:
                 log.write("x")
