@@ -11,7 +11,7 @@ Found by a model that read [the earlier fix](full_disk_truncates_task_file.md), 
 
 A file system for each task was rejected: the task can fill that as briefly.
 
-**Test.** `tests/files/test_failed_writes.py`. Both tests failed on the old code. The test machine's kernel has no format for user quotas, so an allocation beyond the size of a tmpfs stands for one.
+**Test.** `tests/files/test_failed_writes.py`. Both tests failed on the old code, where a sample can also catch the fill. A user's quota is untested, since the test machine's kernel has no format for it.
 
 **Cost.** Measured with a loop of `getppid` on the test machine, which takes 206 ns without the tracepoint:
 
@@ -23,6 +23,8 @@ A file system for each task was rejected: the task can fill that as briefly.
 | Each further process | 0.3 ms for each event |
 
 The count does not name the file system. So an attempt also fails after such an error on a shared one or `/dev/full`: always for a call on a path, and for a call on a descriptor if the process has private files.
+That regression is open (`handled_enospc_fails_job.sh`, from a reviewer, a model), and the wrong answer was worse. A sample of the event has the descriptor's number, but that can be closed before the daemon reads it.
+The same reviewer showed that programs probe for room with `fallocate`, which is therefore not counted.
 
 **Open.** Only samples show a short count that is never followed by another write, in a process without the shim (`raw_short_write_truncates_task_file.sh`), and the results of io_uring. A filter cannot compare a result with an
 argument. A kernel without the tracepoint has only the samples too, and the daemon logs that.

@@ -10,4 +10,7 @@ Found by a tester (a model) of the core.
 
 **Test.** `test_nested_clone_never_has_two_values_of_a_file`.
 
+A reviewer (a model) found that the first fix also failed a write to a file that the clone had unmapped. The descriptor now has the addresses of such mappings
+(`test_nested_clone_writes_a_file_that_its_parent_has_unmapped`). A mapping that the clone has moved with `mremap` is therefore not recognized.
+
 **Cost.** A nested fork copies its descriptor once.

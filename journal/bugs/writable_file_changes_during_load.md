@@ -11,6 +11,9 @@ inheritance by another program. glibc's writes of a stream cannot be interposed,
 
 **Test.** `tests/map/test_resident_writable_files.py`. The four cases of another process's change failed on the old code. `test_own_writes_do_not_count` has 24 ways to write.
 
+A reviewer (a model) found that the first fix refused a parent whose open had copied a file of an overlay's lower layer. An open that itself gives the file another version
+now counts as the program's change (`test_copy_by_an_overlay_does_not_count`).
+
 **Cost.** One `fstat` for each write before the fork point, once such a file was opened. A program that changes a file that it has read only through io_uring, POSIX AIO, `dprintf` or a raw system call
 now gets its jobs refused, as if another process had.
 

@@ -48,9 +48,9 @@ void DescribeSharedMappings(std::span<const GuestMapping> mappings, proto::Descr
     }
     proto::SharedFile*& description = descriptions[mapping.file.get()];
     if (description == nullptr) description = AddSharedFile(*mapping.file, descriptor);
-    if (description != nullptr && (mapping.protection & PROT_WRITE) != 0) {
-      description->set_is_writable(true);
-    }
+    if (description == nullptr) continue;
+    description->add_mapping_addresses(mapping.range.address);
+    if ((mapping.protection & PROT_WRITE) != 0) description->set_is_writable(true);
   }
 }
 

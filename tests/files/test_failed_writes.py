@@ -46,17 +46,17 @@ def test_task_fails_after_a_short_write_during_a_brief_fill(run_pool):
             assert result.returncode == 1 and "data_directory has been full" in result.stderr
 
 
-# As at a quota, tmpfs refuses an allocation beyond its size while it has free space.
-def test_clone_fails_after_a_refused_write_to_a_disk_with_room(run_pool):
-    allocate = "os.posix_fallocate(os.open('out', os.O_WRONLY | os.O_CREAT), 0, {})".format
-    with run_view_pool(run_pool, 2, disk_mib=100, settings={"min_free_disk_mib": 1}) as view:
-        for statement, is_lost in [
-            (allocate(1 << 40), True),
-            ("os.system('fallocate -l 1T out')", True),
-            ("os.write(os.open('/dev/full', os.O_WRONLY), b'x')", False),
-            (allocate(1 << 20), False),
+def test_clone_fails_only_after_a_refused_write_to_a_private_file(run_pool):
+    ignored_error = "with contextlib.suppress(OSError): "
+    own_write = ignored_error + "[os.write(output_fd, bytes(1 << 20)) for _ in range(2)]"
+    probe = "os.posix_fallocate(os.open('out', os.O_WRONLY | os.O_CREAT), 0, 1 << 40)"
+    with run_view_pool(run_pool, 2, disk_mib=32, settings={"min_free_disk_mib": 1}) as view:
+        for statement, error in [
+            (probe, None),
+            ("os.write(os.open('/dev/full', os.O_WRONLY), b'x')", None),
+            *[(BRIEF_FILL.replace("WRITE", own_write), "data_directory has been full")] * 4,
         ]:
             command = [sys.executable, "-B", "-c", CLONE_PROGRAM, statement]
             result = view.run_flockfork("run", "--", *command, check=False)
-            assert result.stdout == ("" if is_lost else "committed\n"), result.stderr
-            assert ("failed with ENOSPC or EDQUOT" in result.stderr) == is_lost, result.stderr
+            assert result.stdout == ("" if error else "committed\n"), result.stderr
+            assert error is None or error in result.stderr

@@ -175,6 +175,14 @@ def test_nested_clone_never_has_two_values_of_a_file(view, expression, expected)
         assert expected is None and SECOND_COPY_MESSAGE in str(result), result
 
 
+def test_nested_clone_writes_a_file_that_its_parent_has_unmapped(view):
+    view.run_script("printf old | tee journal table")
+    expression = "os.system('printf new >table') or Path('table').read_bytes()"
+    with view.start_fork(setup=NESTED_SETUP) as fork:
+        assert fork.evaluate("libc.munmap(ctypes.c_void_p(address), 3)") == 0
+        assert fork.evaluate(f"run_in_nested_clone({expression!r})") == "new"
+
+
 def test_items_read_a_wal_database_that_their_parent_has_open(view):
     script = """import flockfork, sqlite3
 database = sqlite3.connect("genes.db")

@@ -100,3 +100,16 @@ def test_own_writes_do_not_count(client):
     assert read_output(client.start_job()) == EXPECTED_OUTPUT
     (client.directory / "stream0").write_text("newer\n")
     assert "/stream0 has changed" in read_error(client.start_job())
+
+
+def test_copy_by_an_overlay_does_not_count(client):
+    for name in ("lower", "upper", "work", "merged"):
+        (client.directory / name).mkdir()
+    for name in ("descriptor", "stream"):
+        (client.directory / "lower" / name).write_text("old\n")
+    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged"
+    script = "time.sleep(0.05); open('merged/descriptor', 'r+').close()\n"
+    script += "libc.fclose(libc.fopen(b'merged/stream', b'r+'))"
+    prefix = ["unshare", "--mount", "sh", "-ec", f'{mount}; exec "$@"', "sh"]
+    client.start_ready_parent(command=[*prefix, *format_command(script)])
+    assert read_output(client.start_job()) == EXPECTED_OUTPUT

@@ -18,9 +18,10 @@
 namespace flockfork {
 namespace {
 
-constexpr int kDescriptorCalls[] = {
-    SYS_write,  SYS_pwrite64,  SYS_writev,    SYS_pwritev,         SYS_pwritev2,  SYS_sendfile,
-    SYS_splice, SYS_ftruncate, SYS_fallocate, SYS_copy_file_range, SYS_fdatasync, SYS_fsync};
+// Without fallocate(2), with which programs probe for room, and whose failure loses no bytes.
+constexpr int kDescriptorCalls[] = {SYS_write,           SYS_pwrite64,  SYS_writev, SYS_pwritev,
+                                    SYS_pwritev2,        SYS_sendfile,  SYS_splice, SYS_ftruncate,
+                                    SYS_copy_file_range, SYS_fdatasync, SYS_fsync};
 constexpr int kPathCalls[] = {SYS_open,   SYS_openat,   SYS_openat2,   SYS_creat,
                               SYS_mkdir,  SYS_mkdirat,  SYS_mknod,     SYS_mknodat,
                               SYS_link,   SYS_linkat,   SYS_symlink,   SYS_symlinkat,

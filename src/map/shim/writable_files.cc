@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "map/shim/loaded_file_log.h"
 #include "map/shim/shim.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr uint16_t kUnwrittenColumn = 0xa5c3;
 
 std::atomic<bool> has_watched_file = false;
+// Of the file that this thread is about to open, if that is watched. Otherwise its inode is 0.
+[[gnu::tls_model("initial-exec")]] thread_local FileVersion version_before_open;
 
 // Returns the slot of the file, and a value for it other than 0.
 std::pair<std::atomic<uint64_t>&, uint64_t> LocateSlot(const struct stat& status) {
@@ -53,9 +56,19 @@ bool WatchWritableFile(int directory_fd, const char* path, int flags) {
     return false;
   }
   has_watched_file = true;
+  version_before_open = ReadFileVersion(directory_fd, path).value_or(FileVersion());
   const auto [slot, key] = LocateSlot(status);
   uint64_t previous_key = 0;
   return slot.compare_exchange_strong(previous_key, key) || previous_key == key;
+}
+
+void RecordOpenEffect(int directory_fd, const char* path) {
+  if (is_inside_shim || version_before_open.inode == 0) return;
+  CallShim([=](Shim& shim) {
+    if (ReadFileVersion(directory_fd, path) != std::exchange(version_before_open, {})) {
+      shim.InterceptAccess(FileAccess::kChange, directory_fd, path);
+    }
+  });
 }
 
 // A vfork(2) child shares the slots, and also the log.
@@ -64,7 +77,8 @@ void RecordDescriptorChange(int fd) {
   if (slot != nullptr && RecordAccess(FileAccess::kChange, fd)) *slot = 0;
 }
 
-FILE* RecordStreamOpen(FILE* stream, const char* mode) {
+FILE* RecordStreamOpen(const char* path, FILE* stream, const char* mode) {
+  RecordOpenEffect(AT_FDCWD, path);
   if (stream == nullptr || FindSlot(fileno(stream)) == nullptr) return stream;
   if (std::strchr(mode, '+') != nullptr) {
     RecordAccess(FileAccess::kStreamOpen, fileno(stream));

@@ -9,11 +9,14 @@ namespace flockfork {
 // Replaces the log entry of a change for an open with `flags`, if it returns true.
 bool WatchWritableFile(int directory_fd, const char* path, int flags);
 
+// Call it after each open. That of an overlay copies the file, which gives it another version.
+void RecordOpenEffect(int directory_fd, const char* path);
+
 // Call it before a change through `fd`. Async-signal-safe unless the file is watched.
 void RecordDescriptorChange(int fd);
 
 // `stream` can be null. It is returned.
-FILE* RecordStreamOpen(FILE* stream, const char* mode);
+FILE* RecordStreamOpen(const char* path, FILE* stream, const char* mode);
 void RecordStreamClose(FILE* stream);
 
 }  // namespace flockfork

@@ -3,7 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <map>
+
+#include "base/page.h"
 
 namespace flockfork {
 namespace {
@@ -50,6 +53,21 @@ std::map<uint32_t, uint32_t> MatchMemoryFiles(const proto::Descriptor& enclosing
   return matches;
 }
 
+// Whether `nested` still has a paged mapping that the clone has inherited for `file`.
+bool HasInheritedMapping(const proto::Descriptor& nested, const proto::SharedFile& file) {
+  return std::ranges::any_of(file.mapping_addresses(), [&](uint64_t address) {
+    const auto is_inherited = [address](const proto::Mapping& mapping) {
+      return (mapping.is_file_backed() || mapping.is_shared()) && address >= mapping.address() &&
+             address - mapping.address() < mapping.page_count() * kPageSize;
+    };
+    const auto has_reused_address = [address](const proto::SharedFile& other) {
+      return std::ranges::count(other.mapping_addresses(), address) > 0;
+    };
+    return std::ranges::any_of(nested.mappings(), is_inherited) &&
+           std::ranges::none_of(nested.shared_files(), has_reused_address);
+  });
+}
+
 }  // namespace
 
 void CopyInheritedNames(const proto::Descriptor& enclosing, proto::Descriptor& nested) {
@@ -74,7 +92,7 @@ void CopyInheritedNames(const proto::Descriptor& enclosing, proto::Descriptor& n
   const std::map<uint32_t, uint32_t> matches = MatchMemoryFiles(enclosing, nested);
   for (const proto::SharedFile& original : enclosing.shared_files()) {
     if (!original.has_memory_file_index()) {
-      *nested.add_shared_files() = original;
+      if (HasInheritedMapping(nested, original)) *nested.add_shared_files() = original;
     } else if (const auto match = matches.find(original.memory_file_index());
                match != matches.end()) {
       proto::SharedFile& file = *nested.add_shared_files();

@@ -65,8 +65,10 @@ int OpenFile(int directory_fd, const char* path, int flags, va_list arguments) {
   const mode_t mode = has_mode ? va_arg(arguments, mode_t) : 0;
   const std::optional<int> fd = InterceptOpen(directory_fd, path, flags);
   if (fd.has_value()) return *fd;
-  return OpenWithRestart(directory_fd, path,
-                         [=] { return next_openat(directory_fd, path, flags, mode); });
+  const int result = OpenWithRestart(directory_fd, path,
+                                     [=] { return next_openat(directory_fd, path, flags, mode); });
+  RecordOpenEffect(directory_fd, path);
+  return result;
 }
 
 // Returns those flags of open(2) that matter to the shim.
@@ -122,8 +124,8 @@ FILE* InterposeOpenStream(const char* path, const char* mode) {
   const int flags = ParseStreamMode(mode);
   const std::optional<int> fd = InterceptOpen(AT_FDCWD, path, flags);
   if (!fd.has_value()) {
-    return RecordStreamOpen(OpenWithRestart(AT_FDCWD, path, [=] { return next_fopen(path, mode); }),
-                            mode);
+    return RecordStreamOpen(
+        path, OpenWithRestart(AT_FDCWD, path, [=] { return next_fopen(path, mode); }), mode);
   }
   bool is_placeholder = false;
   CallShim([&](Shim& shim) { is_placeholder = shim.IsPlaceholder(*fd); });
@@ -135,7 +137,7 @@ FILE* InterposeReopenStream(const char* path, const char* mode, FILE* stream) {
   static auto* const next_freopen =
       FindNextDefinition<FILE*(const char*, const char*, FILE*)>("freopen");
   const UniqueFd fd(InterceptOpen(AT_FDCWD, path, ParseStreamMode(mode)).value_or(-1));
-  if (!fd.IsValid()) return RecordStreamOpen(next_freopen(path, mode, stream), mode);
+  if (!fd.IsValid()) return RecordStreamOpen(path, next_freopen(path, mode, stream), mode);
   if (next_freopen("/dev/null", mode, stream) == nullptr) return nullptr;
   return ReplaceDescriptor(fileno(stream), fd.Get()).ok() ? stream : nullptr;
 }

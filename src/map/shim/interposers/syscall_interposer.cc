@@ -11,6 +11,7 @@
 #include "map/shim/runtime/readable_memory.h"
 #include "map/shim/runtime/symbol_export.h"
 #include "map/shim/shim.h"
+#include "map/shim/writable_files.h"
 
 namespace flockfork {
 
@@ -37,7 +38,10 @@ Word OpenFile(Word directory_argument, Word path_argument, Word flags, Call call
     CallShim(
         [&](Shim& shim) { fd = shim.InterceptOpen(directory_fd, path, static_cast<int>(flags)); });
   }
-  return fd.has_value() ? *fd : OpenWithRestart(directory_fd, path, call);
+  if (fd.has_value()) return *fd;
+  const Word result = OpenWithRestart(directory_fd, path, call);
+  RecordOpenEffect(directory_fd, path);
+  return result;
 }
 
 }  // namespace
