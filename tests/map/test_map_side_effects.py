@@ -230,3 +230,15 @@ def test_input_is_deleted_only_if_the_output_fits(shared_pool, tmp_path, has_wra
     assert result.stdout == ("40007\n" if has_space else ""), result.stderr
     assert ("No space left" in result.stderr) != has_space
     assert (tmp_path / "reads.fa").exists() != has_space
+
+
+def test_program_that_deletes_a_file_keeps_the_late_output_of_its_child(shared_pool, tmp_path):
+    script = """import os, subprocess, sys
+open("scratch", "w").close()
+subprocess.Popen(["sh", "-c", "while [ -e scratch ]; do sleep 0.1; done; echo late"])
+print(len(open(sys.argv[1]).read()))
+os.unlink("scratch")"""
+    (tmp_path / "reads.fa").write_text(">read\nACGT\n")
+    arguments = "map --clones=1 --allow-split-dependence --input=reads.fa --output=out --".split()
+    shared_pool.run_command(*arguments, sys.executable, "-c", script, "{}", cwd=tmp_path)
+    assert (tmp_path / "out").read_text() == "11\nlate\n"

@@ -13,6 +13,7 @@
 #include "map/parent/input_bypass.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
+#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -80,6 +81,23 @@ int ProgramProcess::WaitForExit() const {
   siginfo_t info{};
   FF_CHECK(TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &info, WEXITED | WNOWAIT)) == 0);
   return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
+}
+
+bool ProgramProcess::HasChildWithOutput() const {
+  struct stat own_status {};
+  fstat(stdout_file_.Get(), &own_status);
+  for (const int tid : ListProcDirectory(pid_, "task").value_or(std::vector<int>())) {
+    const std::string children =
+        ReadProcFile(pid_, absl::StrCat("task/", tid, "/children")).value_or("");
+    for (const absl::string_view child : SplitWords(children)) {
+      struct stat status {};
+      if (stat(absl::StrCat("/proc/", child, "/fd/1").c_str(), &status) == 0 &&
+          status.st_dev == own_status.st_dev && status.st_ino == own_status.st_ino) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 absl::Status ProgramProcess::WaitForOutputEnd() const {
