@@ -23,13 +23,14 @@ A program can both compare the ID with a stored one, as a thread pool does, and 
 which keeps a deleted file's space, and on NFS its directory.
 
 The first version replaced `builtins.open`. A tester (a model) showed that a reference from before the fork was then no longer `open`, and could not be pickled. An audit hook does the check now.
-It must create the file in order to mark it, so it leaves out `os.open`, and callers whose code may pass an `opener`. An opener that `functools.partial` has bound to `open` is not seen, and its new file gets the default permissions.
+It must create the file in order to mark it, so it leaves out `os.open`, whose permissions it is not told. Nor does it see an `opener`, and that tester got a file with mode 644 instead of 600.
+So the hook removes its file again if the same call goes on to an `os.open` of that path. An opener that opens another path leaves an empty file.
 
 **Cost.** Such a file keeps the attribute, and each audited event of those clones calls the hook: `id` took 83 ns instead of 17 ns. A job whose clones all truncate one log or other file that is named after the ID now fails.
 
 **Test.** `test_clones_with_one_process_id_do_not_share_a_file_named_after_it`, which failed on the old code.
 
-**Open** (`threaded_clones_mix_scratch_files.sh`, an expected failure): files that native code or a child process writes, a directory that is named after the ID, which the parent may have made for all clones, a collision with the parent, an ID below 300, and file systems without user attributes.
+**Open** (`threaded_clones_mix_scratch_files.sh`, an expected failure): files that native code, `os.open`, an opener or a child process creates, a directory that is named after the ID, which the parent may have made for all clones, a collision with the parent, an ID below 300, and file systems without user attributes.
 
 
 | Option | Verdict |

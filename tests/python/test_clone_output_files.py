@@ -216,12 +216,16 @@ def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_scrip
             opener = functools.partial(os.open, mode=0o600)
             for file in (
                 open(f"{path}.{clone_id}.a", "w", opener=opener),
-                open(f"{path}.{clone_id}.b", "w", **{"opener": opener}),
+                open(f"{path}.{clone_id}.b", "w", **{"opener": lambda *both: opener(*both)}),
+                functools.partial(open, opener=opener)(f"{path}.{clone_id}.c", "w"),
             ):
                 assert os.fstat(file.fileno()).st_mode & 0o777 == 0o600
+                os.unlink(file.name)
             try:
                 for _ in range(2):
-                    path.write_text(str(clone_id))
+                    with open(path, "w", **{"encoding": "ascii"}) as file:
+                        os.close(os.open(path, os.O_CREAT | os.O_WRONLY))  # This is no opener.
+                        file.write(str(clone_id))
                 return True
             except FileExistsError as error:
                 assert "named after the process ID" in str(error)
