@@ -6,11 +6,12 @@ Found by a tester (a model) of the core.
 
 **Cause.** fanotify does not tell a link from a file. Each removed name was listed as a regular file, so that [a deleted log fails no walk](served_listing_is_not_of_fork_instant.md).
 
-**Fix.** A removed name has no type, so a walk looks it up and fails the attempt. Only a name with an extension of up to five lowercase letters is still listed as a file.
+**Fix.** A removed name has no type, so a walk looks it up and fails the attempt. Only a name with a `.`, `~` or `#` is still listed as a file. The first version
+exempted only short extensions, and a reviewer (a model) failed walks with `job.stderr` and `notes.txt~`.
 
 **Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
 
-**Cost.** A walk fails in a directory that has lost a file without such an extension.
+**Cost.** A walk fails in a directory that has lost a file without such a character, like `core`.
 
-**Open** for a link with one, such as `a.zarr` (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
+**Open** for a link with such a name, such as `a.zarr` (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
 the exception, each deleted log fails `find` and `os.walk` again.

@@ -7,7 +7,7 @@ Found by a tester (a model) of the core.
 **Cause.** The second fork keeps the first one's instant, but no watch has covered the time between them, and timestamps show neither change. Only `flockfork map` compares what its tasks read.
 
 **Fix.** The parent's host appends the names that it serves to a file in `served-names`, with the inode of each directory. A fork with an earlier file time loads those of the same user's forks that began within ten minutes after it.
-A name that is gone, or is another directory, counts as removed. A log is deleted by a later fork once its parent has exited, or has 64 newer ones.
+It keeps the names that are provably older than that time; a reviewer (a model) showed that new output directories failed the job otherwise. One that is gone, or is another directory, counts as removed. A log is deleted by a later fork once its parent has exited, or has 64 newer ones.
 
 Failing in each directory that has changed in that time was rejected: after a restart, it would fail every job that writes a log.
 

@@ -12,5 +12,3 @@ Found by a tester (a model) of the core.
 **Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code, and `test_new_directories_and_logs_of_other_users_fail_no_clone` for ordinary work.
 
 **Cost.** A clone that writes into a directory which the parent has reset after the fork now fails.
-
-By reading, an emptied directory that `mv -T` replaces is still missed, since that rename looks like one to a new name.

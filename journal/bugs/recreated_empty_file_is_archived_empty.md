@@ -6,8 +6,6 @@ Found by a tester (a model) of the core.
 
 **Cause.** `tar` does not open an empty file, and the rule for emptied files exempts one that is newer than the fork.
 
-**Fix.** [The lookup fails](recreated_directory_lists_as_empty.md) if the name has been removed, or has been the target of a rename.
+**Fix.** [The lookup fails](recreated_directory_lists_as_empty.md) if the name has been removed or replaced.
 
 **Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
-
-**Cost.** The lookup of a new empty file that a rename has put in place fails too.

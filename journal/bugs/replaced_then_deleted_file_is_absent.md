@@ -4,11 +4,16 @@ Found by a tester (a model) of the core.
 
 **Symptom.** After the fork, the parent ran `sed -i` and then `gzip` on a file. The clone got `ENOENT`, and committed.
 
-**Cause.** The watch took a name's first event, the rename, for its creation. fanotify does not say whether a rename has replaced a file. The kernel also merged a process's
+**Cause.** The watch took a name's first event, the rename, for its creation. The kernel also merged a process's
 deletion, creation and second deletion into the event of a temporary file.
 
-**Fix.** Only `FAN_CREATE` as the first event proves that a name was absent. With `FAN_REPORT_TARGET_FID`, the kernel merges only the events of one inode.
+**Fix.** A rename that replaces an inode reports its new link count, as `FAN_ATTRIB`, between `FAN_MOVED_TO` and `FAN_MOVE_SELF`. If that is the thread's next event, the name counts as removed.
+With `FAN_REPORT_TARGET_FID`, the kernel merges only the events of one inode.
 
-**Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code, as was `test_file_that_one_process_deletes_twice_is_not_absent`.
+The first version took each rename's target for an earlier name. A reviewer (a model) showed that this failed the scan of a directory with outputs that renames had published.
 
-**Cost.** A file that is created by a rename and deleted again after the fork is listed, and its lookup fails the attempt.
+**Test.** `test_change_does_not_pass_for_an_absent_file` and `test_file_that_one_process_removes_twice_is_not_absent`, seen to fail on the old code. `test_outputs_that_renames_have_created_fail_no_directory_walk` covers ordinary work.
+
+**Cost.** Each change of attributes on the host is an event too.
+
+By reading, `RENAME_EXCHANGE` is missed for its second name, and so is a replacement whose thread has changed that inode's link count within the last 50 ms. The files there still fail when they are opened.

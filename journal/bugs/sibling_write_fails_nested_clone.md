@@ -9,6 +9,9 @@ Found by a tester (a model).
 **Fix.** The daemon looks at the upper layer. A directory with an origin, and with neither a redirect nor the opaque mark, is the lower one at the same path. If an earlier
 answer has described the directory, its inode number decides.
 
-**Test.** `test_nested_fork_tells_a_first_write_from_a_new_directory`. The plain write failed on the old code; a swapped or new directory must still fail the attempt.
+A reviewer (a model) showed that the false alarm had also covered a deletion in that directory. The whiteouts and new directories of its upper half now count as removed names, if the lower half has them.
+A deletion in a directory that the clone had changed before its fork stays unnoticed, as before (`nested_clone_misses_deleted_file.sh`): all whiteouts share one inode and so one time, and the clone's own files leave none.
+
+**Test.** `test_nested_fork_tells_a_first_write_from_a_new_directory`. The plain write failed on the old code; a deletion and a swapped or new directory must still fail the attempt.
 
 Comparing only the modification time of the enclosing directory was rejected: it fails beside a new output there, and passes a swap after `cp -a` has set that time back.

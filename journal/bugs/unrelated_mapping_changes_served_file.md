@@ -13,11 +13,11 @@ of a stored image does the same, which had no writeback at all.
 
 **Test.** `test_write_through_a_mapping_of_an_unrelated_process_is_noticed`, on a disk and on tmpfs, seen to fail on the old code. It also reads an idle mapped file.
 
-**Cost.** The first clone with a served mount waits for that scan. Reading the mappings of 1,170 processes took 0.3 s on a busy machine. It also waits for the writeback and for
-up to 256 MiB of checksums. All of this ends after 5 s, because a process can hold the lock of its address space for ever. Later scans skip such a process.
+**Cost.** The first clone with a served mount waits for that scan. On a busy machine with 1,100 processes, a reviewer (a model) measured 540 ms for a fork of one clone, against 138 ms before. With `PROCMAP_QUERY` of Linux 6.11, a later run took 247 ms. It also waits for the writeback and for
+up to 256 MiB of checksums. All of this ends after 3 s, because a process can hold the lock of its address space for ever. Later scans skip such a process.
 
 **Open:** a file on tmpfs that is mapped only after the fork (`new_tmpfs_mapping_changes_served_file.sh`), or is beyond the 256 MiB. A read fault maps its page writable, so the write
-leaves no trace. By reading, so is a file on overlayfs, ZFS or a file server, and any process that the scan has not reached in its 5 s.
+leaves no trace. By reading, so is a file on overlayfs, ZFS or a file server, and any process that the scan has not reached in its 3 s, and a write before the first clone's query.
 
 | Option, none built | Why not |
 |---|---|

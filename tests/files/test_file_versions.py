@@ -119,6 +119,7 @@ def read_label(_):
     open(sys.argv[1], "w").close()
     while not os.path.exists("changed"):  # Only the second fork lists it.
         time.sleep(0.05)
+    os.path.isdir("ref/output")
     return label
 try:
     print(*flockfork.map(read_label, [0], clone_count=1, timeout=60))
@@ -130,6 +131,9 @@ except flockfork.FlockforkError as error:
         started_path = view.shared_directory / "started"
         parent = view.start_flockfork("run", "--", sys.executable, "-c", program, started_path)
         wait_until(started_path.exists)
+        view.run_script("mkdir ref/output")
+        with view.start_fork() as other_fork:  # For which that directory is old.
+            assert other_fork.evaluate("os.listdir('ref/output')") == []
         view.run_script(f"{script}; touch ref/log changed")
         view.pool.inject_fault("host0", "restart")
         output = parent.communicate(timeout=120)[0]

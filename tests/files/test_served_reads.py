@@ -172,7 +172,9 @@ def test_nested_fork_has_the_served_and_the_private_files_of_its_parent(view):
 @pytest.mark.parametrize(
     "script, is_replaced",
     [
-        ("touch data/output output", False),
+        ("touch data/output output; mkdir data/new; rm -r next", False),
+        ("rm data/input", True),
+        ("rm -r data; mkdir data", True),
         ("mv data old; mv next data; touch data/output", True),
         ("mv data old; mkdir data; ln -s ../next/input data", True),
     ],

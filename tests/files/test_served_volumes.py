@@ -3,11 +3,13 @@
 import mmap
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 from containers import GROUP_ID
 from file_views import AS_USER, MIRROR, run_view_pool
+from local_pool import wait_until
 
 CHANGE_MESSAGE = "has changed on the parent's host"
 
@@ -96,6 +98,9 @@ def test_volume_is_served_after_an_unrelated_mount(view):
     view.run_script(
         "mkdir volume files; echo old >files/label; truncate -s 8M disk; mkfs.ext4 -q -d files disk"
     )
+    # mkfs stores whole seconds, and a file of the fork's own second counts as changed.
+    creation_second = int(time.time())
+    wait_until(lambda: time.time() > creation_second + 1.1)
     with view.start_fork(prefix=format_mount_namespace("mount disk volume")) as fork:
         script = "mount -t tmpfs files files && mount -o remount,ro volume"
         assert fork.evaluate(f"os.system({script!r})", member_id=0) == 0
@@ -207,7 +212,8 @@ def test_copied_timestamps_of_a_directory_are_no_rename(view):
 @pytest.mark.parametrize(
     "script, is_swapped",
     [
-        ("mv current previous; mv backup current", True),
+        ("mv current current.old; mv backup current", True),
+        ("mv backup backup.done", False),
         ("cp -a backup copy; mkdir part; touch part/out; mv part output; touch log", False),
     ],
 )
@@ -306,6 +312,8 @@ def test_listing_of_a_written_directory_needs_none_of_its_removed_files(view, ex
         ("rm data/input; : >data/input", "subprocess.getoutput('tar -c job/data | tar -xO')"),
         ("rm link", "glob.glob('job/*/input')"),
         ("chmod 0 data/input", "open('job/data/input').read()"),
+        ("chmod 711 data", "glob.glob('job/data/*')"),
+        ("find data -type f -delete; mkdir new; mv -T new data", "os.listdir('job/data')"),
         ("chmod 0 data", "os.path.exists('job/data/input')"),
     ],
 )
@@ -320,19 +328,36 @@ def test_change_does_not_pass_for_an_absent_file(view, script, expression, other
         assert CHANGE_MESSAGE in fork.evaluate(expression)["failure"]
 
 
-def test_file_that_one_process_deletes_twice_is_not_absent(view):
-    view.run_script("mkdir job; echo text >job/input")
-    with view.start_fork(setup="path = Path('job/input')") as fork:
-        fork.evaluate("path.unlink(), path.touch(), path.unlink()", member_id=0)
+def test_outputs_that_renames_have_created_fail_no_directory_walk(view):
+    view.run_script("mkdir job; cd job; touch input job.stderr job.o123 notes~")
+    setup = """def publish_outputs():
+    for name in ("text", "text", "flag"):
+        Path("job/part").touch()
+        os.rename("job/part", f"job/{name}")
+    os.unlink("job/text")"""
+    with view.start_fork(setup=setup) as fork:
+        fork.evaluate("publish_outputs()", member_id=0)
+        view.run_script("cd job; rm job.* notes~; mkdir part; mv part output; rmdir output")
+        assert fork.evaluate("glob.glob('job/*/input'), len(list(os.walk('job')))") == [[], 1]
+        expression = "[os.path.exists(f'job/{name}') for name in ('flag', 'text', 'output')]"
+        assert fork.evaluate(expression) == [True, False, False]
+
+
+@pytest.mark.parametrize("change", ["path.unlink(), path.touch()", "part.replace(path)"])
+def test_file_that_one_process_removes_twice_is_not_absent(view, change):
+    view.run_script("mkdir job; echo text | tee job/input >part")
+    with view.start_fork(setup="path, part = Path('job/input'), Path('part')") as fork:
+        fork.evaluate(f"{change}, path.unlink()", member_id=0)
         assert CHANGE_MESSAGE in fork.evaluate("path.exists()")["failure"]
 
 
-def test_directory_that_is_closed_after_its_lookup_hides_no_file(view):
+@pytest.mark.parametrize("script", ["chmod 700 job", "chmod 711 job/data"])
+def test_directory_that_is_closed_after_its_lookup_hides_no_file(view, script):
     view.run_script("mkdir -p job/data; echo text >job/data/input")
     with view.start_fork(prefix=AS_USER) as fork:
         assert fork.evaluate("os.path.isdir('job/data')") is True
-        view.run_script("chmod 700 job")
-        assert CHANGE_MESSAGE in fork.evaluate("os.path.exists('job/data/input')")["failure"]
+        view.run_script(script)
+        assert CHANGE_MESSAGE in fork.evaluate("glob.glob('job/data/*')")["failure"]
 
 
 def test_new_directories_and_logs_of_other_users_fail_no_clone(view):

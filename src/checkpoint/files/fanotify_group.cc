@@ -93,12 +93,13 @@ void FanotifyGroup::ReadEvents() {
     fanotify_event_metadata metadata{};
     for (const char* next = buffer; next < buffer + size_bytes; next += metadata.event_len) {
       std::memcpy(&metadata, next, sizeof metadata);
-      Event event{.mask = metadata.mask};
+      Event event{.mask = metadata.mask, .pid = metadata.pid};
       if ((metadata.mask & FAN_Q_OVERFLOW) == 0 && metadata.event_len > sizeof metadata) {
         const char* const record = next + sizeof metadata;
         const char* const handle = record + sizeof(fanotify_event_info_fid);
         event.handle = EncodeHandle(record + offsetof(fanotify_event_info_fid, fsid), handle);
-        if ((options_.report_flags & FAN_REPORT_NAME) != 0) {
+        if (record[offsetof(fanotify_event_info_header, info_type)] ==
+            FAN_EVENT_INFO_TYPE_DFID_NAME) {
           event.name = handle + event.handle.size() - kFileSystemIdBytes;
         }
       }

@@ -19,6 +19,7 @@ class FanotifyGroup {
     uint64_t mask = 0;
     std::string handle;  // As from GetFileHandle. Empty if events have been lost.
     std::string_view name;
+    pid_t pid = 0;  // A thread's ID with FAN_REPORT_TID.
   };
   struct Options {
     unsigned report_flags = 0;  // FAN_REPORT_* bits.

@@ -1,5 +1,6 @@
 #include "files/reader/file_description.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -18,7 +19,6 @@
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
 #include "files/sqlite_files.h"
-#include "process/directory_entries.h"
 #include "process/kernel_time.h"
 #include "process/mounts.h"
 #include "system/procfs.h"
@@ -181,20 +181,19 @@ bool FileDescriber::DescribeFile(int directory_fd, const std::string& name,
                           IsAfterFork(version.modification_time_ns()) &&
                           version.birth_time_ns() != 0 && !IsAfterFork(version.birth_time_ns());
   // A clone's kernel would deny the access without a request to the view.
-  const bool has_lost_access = !is_mounted_directory && !name.empty() &&
-                               IsAfterFork(version.change_time_ns()) &&
-                               MayHaveLostAccess(directory_fd, name.c_str());
+  const bool has_lost_access =
+      !is_mounted_directory && !name.empty() && IsAfterFork(version.change_time_ns()) &&
+      MayHaveLostAccess(directory_fd, name.c_str(), S_ISDIR(status.stx_mode) ? R_OK | X_OK : R_OK);
   const bool is_transient = IsTransientFile(name);
   errno = ESTALE;
   return is_transient || (!is_emptied && !has_lost_access);
 }
 
 // A write, as to another user's log, sets both timestamps.
-bool FileDescriber::MayHaveLostAccess(int directory_fd, const char* name) const {
+bool FileDescriber::MayHaveLostAccess(int directory_fd, const char* name, int permission) const {
   struct statx status {};
   if (!ReadFileStatus(directory_fd, name, AT_STATX_SYNC_AS_STAT, status)) return false;
   const proto::InodeVersion version = GetInodeVersion(status);
-  const int permission = S_ISDIR(status.stx_mode) ? X_OK : R_OK;
   return IsAfterFork(version.change_time_ns()) && !IsAfterFork(version.birth_time_ns()) &&
          version.change_time_ns() != version.modification_time_ns() &&
          faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 && errno == EACCES;
@@ -309,19 +308,21 @@ bool FileDescriber::WasDirectoryRenamed(int directory_fd, const std::string& nam
          !IsAfterFork(GetNanoseconds(status.stx_ctime));
 }
 
-bool FileDescriber::HasRenamedSubdirectory(int directory_fd, const struct statx& status) const {
-  std::string version = GetInodeVersion(status).SerializeAsString();
-  if (version == searched_version_) return has_renamed_subdirectory_;
-  searched_version_ = std::move(version);
-  has_renamed_subdirectory_ = false;
-  const UniqueFd directory(openat(directory_fd, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  size_t searched_count = 0;
-  VisitDirectoryEntries(directory.Get(), [&](const DirectoryEntry& entry) {
-    if (entry.IsDotEntry() || (entry.type != DT_DIR && entry.type != DT_UNKNOWN)) return true;
-    has_renamed_subdirectory_ = WasDirectoryRenamed(directory_fd, std::string(entry.name));
-    return !has_renamed_subdirectory_ && ++searched_count < kMaxSearchedEntryCount;
+// Any other name would also match the archiving of an unrelated directory.
+bool FileDescriber::HasRenamedPredecessor(int directory_fd, const struct statx& status,
+                                          std::string_view name) const {
+  if (std::string version = GetInodeVersion(status).SerializeAsString();
+      version != listed_version_) {
+    listed_version_ = std::move(version);
+    listed_names_ =
+        ListDirectory(directory_fd, kMaxSearchedEntryCount).value_or(std::vector<std::string>());
+  }
+  return std::ranges::any_of(listed_names_, [&](const std::string& other) {
+    const bool is_derived = other.size() > name.size() && other.starts_with(name) &&
+                            absl::ascii_ispunct(other[name.size()]);
+    return (is_derived || other == "old" || other == "previous" || other == "backup") &&
+           WasDirectoryRenamed(directory_fd, other);
   });
-  return has_renamed_subdirectory_;
 }
 
 void FileDescriber::DescribeChange(int directory_fd, const char* name,
@@ -349,7 +350,7 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
     attributes.set_has_changed(
         !ReadFileStatus(directory_fd, "", AT_STATX_FORCE_SYNC, enclosing) ||
         (IsAfterFork(GetNanoseconds(enclosing.stx_ctime)) &&
-         (!has_equal_times || HasRenamedSubdirectory(directory_fd, enclosing))));
+         (!has_equal_times || HasRenamedPredecessor(directory_fd, enclosing, name))));
   }
   attributes.set_handle(GetFileHandle(file.Get()));
 }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <string>
+#include <vector>
 
 #include "proto/files.pb.h"
 
@@ -31,9 +32,9 @@ class FileDescriber {
   // Returns the result of GetFileHandle if the directory's entries have changed since the fork.
   std::string GetChangedDirectoryHandle(int directory_fd) const;
 
-  // Whether the calling process may not read the file or search the directory, whose mode or owner
+  // Whether the calling process lacks `permission`, as in access(2), for a file whose mode or owner
   // can have changed since the fork. `name` can be empty.
-  bool MayHaveLostAccess(int directory_fd, const char* name) const;
+  bool MayHaveLostAccess(int directory_fd, const char* name, int permission) const;
 
   // Gives `answer` the attributes of `directory_fd` with their ACL, if DescribeFile defers that.
   void DescribeMountAccess(int directory_fd, proto::FileAnswer& answer) const;
@@ -45,13 +46,14 @@ class FileDescriber {
   bool IsAfterFork(int64_t time_ns) const;
   bool WasDirectoryRenamed(int directory_fd, const std::string& name) const;
   // `status` is that of `directory_fd`.
-  bool HasRenamedSubdirectory(int directory_fd, const struct statx& status) const;
+  bool HasRenamedPredecessor(int directory_fd, const struct statx& status,
+                             std::string_view name) const;
   void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
 
   const proto::FileReaderSetup setup_;
-  // The last result of HasRenamedSubdirectory, which the entries of one listing share.
-  mutable std::string searched_version_;
-  mutable bool has_renamed_subdirectory_ = false;
+  // The last listing of HasRenamedPredecessor, which the entries of one directory share.
+  mutable std::string listed_version_;
+  mutable std::vector<std::string> listed_names_;
 };
 
 }  // namespace flockfork

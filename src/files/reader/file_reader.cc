@@ -183,7 +183,13 @@ absl::Status FileReader::ReadEntries(const proto::FileQuery& query,
   FF_ASSIGN_OR_RETURN(const UniqueFd directory, OpenDirectory(query.path(), O_RDONLY, query));
   if (query.kind() == proto::FileQuery::INDEX) DescribeMountAccess(query.path(), answer);
   answer.set_error_number(directory.IsValid() ? 0 : EACCES);
-  if (!directory.IsValid()) return absl::OkStatus();
+  if (!directory.IsValid()) {
+    const UniqueFd path_fd = OpenPath(query.path(), O_PATH | O_DIRECTORY);
+    if (!describer_.MayHaveLostAccess(path_fd.Get(), "", R_OK)) return absl::OkStatus();
+    if (query.kind() == proto::FileQuery::LISTING) return MakeChangedFileError(query.path());
+    answer.set_error_number(EOVERFLOW);  // Each lookup then has a query of its own.
+    return absl::OkStatus();
+  }
 
   struct ListedEntry {
     uint32_t type = DT_UNKNOWN;
@@ -280,10 +286,10 @@ absl::Status FileReader::ReadBlock(const proto::FileQuery& query, proto::FileRes
 bool FileReader::IsDenialNew(const std::string& path) const {
   for (std::filesystem::path directory = path;; directory = directory.parent_path()) {
     if (const auto held = directories_.find(directory); held != directories_.end()) {
-      return describer_.MayHaveLostAccess(held->second.Get(), "");
+      return describer_.MayHaveLostAccess(held->second.Get(), "", X_OK);
     }
     const UniqueFd fd = OpenPath(directory, O_PATH | O_DIRECTORY);
-    if (fd.IsValid()) return describer_.MayHaveLostAccess(fd.Get(), "");
+    if (fd.IsValid()) return describer_.MayHaveLostAccess(fd.Get(), "", X_OK);
   }
 }
 

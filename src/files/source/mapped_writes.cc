@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/synchronization/mutex.h>
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
@@ -27,12 +28,27 @@ namespace {
 // A file server could block the writeback.
 constexpr absl::string_view kDiskTypes[] = {"btrfs", "ext4", "f2fs", "xfs"};
 constexpr uint64_t kMaxChecksummedBytes = uint64_t{256} << 20;
-constexpr Duration kScanTimeout = 5s;
+constexpr Duration kScanTimeout = 3s;
 
 // `text` is "MAJOR:MINOR".
 dev_t ParseDevice(absl::string_view text, int base) {
   const std::pair<absl::string_view, absl::string_view> numbers = absl::StrSplit(text, ':');
   return makedev(ParseNumber(numbers.first, base), ParseNumber(numbers.second, base));
+}
+
+// Since Linux 6.11, PROCMAP_QUERY spares the kernel the text of all other mappings.
+bool HasWritableSharedMapping(pid_t pid) {
+  struct MappingQuery {
+    uint64_t size_bytes = sizeof(MappingQuery);
+    uint64_t flags = 0x02 | 0x08 | 0x10;  // VMA_WRITABLE, VMA_SHARED and COVERING_OR_NEXT_VMA.
+    uint64_t other_fields[11] = {};
+  } query;
+  const absl::StatusOr<UniqueFd> maps = OpenProcFile(pid, "maps", O_RDONLY);
+  if (!maps.ok()) return false;
+  if (ioctl(maps->Get(), _IOWR('f', 17, MappingQuery), &query) == 0) return true;
+  if (errno == ENOENT || errno == ESRCH) return false;
+  const std::string text = ReadProcFile(pid, "maps").value_or("");
+  return absl::StrContains(text, "w-s ") || absl::StrContains(text, "wxs ");
 }
 
 // The steps of all scans that are in progress. A step can block for as long as its process holds
@@ -80,8 +96,7 @@ class MappedWriteWatch::Scan {
 
   // Starts the writeback of the process's files on disks, and notes those on tmpfs.
   void VisitProcess(pid_t pid) {
-    const std::string text = ReadProcFile(pid, "maps").value_or("");
-    if (!absl::StrContains(text, "w-s ") && !absl::StrContains(text, "wxs ")) return;
+    if (!HasWritableSharedMapping(pid)) return;
     for (const ProcMapping& mapping :
          ReadMappings(pid, "maps").value_or(std::vector<ProcMapping>())) {
       if (mapping.is_shared && (mapping.protection & PROT_WRITE) != 0) VisitMapping(pid, mapping);

@@ -55,16 +55,22 @@ void DeleteObsoleteLogs(const std::multimap<int64_t, LogFile>& files) {
   }
 }
 
-// Only a directory needs its version. A file that replaces another has a new change time.
-void AddEntry(const std::string& name, uint32_t type, const proto::FileAttributes& attributes,
+// An entry's change_time_ns is one since which the name has existed, because a log can be of
+// another job. Only a directory needs its inode: a file that replaces another has a new change
+// time.
+void AddEntry(const std::string& name, const proto::FileAttributes& attributes,
               proto::FileAnswer& record) {
   if (attributes.has_changed()) return;
+  const proto::InodeVersion& actual = attributes.version();
   proto::FileAnswer::Entry& entry = *record.add_entries();
   entry.set_name(name);
-  entry.set_type(S_ISDIR(attributes.mode()) ? uint32_t{DT_DIR} : type);
-  if (S_ISDIR(attributes.mode())) {
-    *entry.mutable_attributes()->mutable_version() = attributes.version();
-  }
+  entry.set_type(IFTODT(attributes.mode()));
+  proto::InodeVersion& version = *entry.mutable_attributes()->mutable_version();
+  version.set_change_time_ns(actual.change_time_ns());
+  if (!S_ISDIR(attributes.mode())) return;
+  version.set_device(actual.device());
+  version.set_inode(actual.inode());
+  if (actual.birth_time_ns() != 0) version.set_change_time_ns(actual.birth_time_ns());
 }
 
 }  // namespace
@@ -100,21 +106,30 @@ void NameLog::LoadLog(const std::filesystem::path& path) {
        record.Clear()) {
     auto& entries = entries_by_directory_[GetDirectoryId(record.query())];
     for (const proto::FileAnswer::Entry& entry : record.entries()) {
+      const proto::InodeVersion& version = entry.attributes().version();
+      if (version.change_time_ns() >= fork_time_ns_) continue;
       proto::FileAnswer::Entry& known = entries.try_emplace(entry.name(), entry).first->second;
-      if (!known.has_attributes() && entry.has_attributes()) known = entry;
+      if (known.attributes().version().inode() == 0 && version.inode() != 0) known = entry;
     }
   }
 }
 
 // The log need not outlast the machine, since its parent does not.
-void NameLog::AppendAnswer(const proto::FileQuery& query, const proto::FileAnswer& answer) const {
+void NameLog::AppendAnswer(const proto::FileQuery& query, const proto::FileAnswer& answer,
+                           bool has_directory_changed) const {
   proto::FileAnswer record;
   if (query.kind() == proto::FileQuery::ATTRIBUTES && answer.has_attributes()) {
-    AddEntry(std::filesystem::path(query.path()).filename(), DT_UNKNOWN, answer.attributes(),
-             record);
+    AddEntry(std::filesystem::path(query.path()).filename(), answer.attributes(), record);
   }
   for (const proto::FileAnswer::Entry& entry : answer.entries()) {
-    AddEntry(entry.name(), entry.type(), entry.attributes(), record);
+    if (entry.has_attributes()) {
+      AddEntry(entry.name(), entry.attributes(), record);
+    } else if (!has_directory_changed) {
+      proto::FileAttributes attributes;
+      attributes.set_mode(DTTOIF(entry.type()));
+      attributes.mutable_version()->set_change_time_ns(query.expected_version().change_time_ns());
+      AddEntry(entry.name(), attributes, record);
+    }
   }
   if (record.entries().empty() || !query.has_expected_version()) return;
   *record.mutable_query()->mutable_expected_version() = query.expected_version();
@@ -152,7 +167,7 @@ RemovalWatch::NameState NameLog::GetNameState(const proto::FileQuery& query,
 bool NameLog::IsOtherDirectory(const proto::FileQuery& query, const std::string& name,
                                const proto::FileAttributes& attributes) const {
   const proto::FileAnswer::Entry* const entry = FindEntry(query, name);
-  if (entry == nullptr || !entry->has_attributes()) return false;
+  if (entry == nullptr || entry->attributes().version().inode() == 0) return false;
   const proto::InodeVersion& earlier = entry->attributes().version();
   const proto::InodeVersion& actual = attributes.version();
   return actual.change_time_ns() >= fork_time_ns_ && actual.device() == earlier.device() &&

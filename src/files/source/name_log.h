@@ -26,7 +26,8 @@ class NameLog {
   // `fork_time_ns`. Deletes obsolete logs.
   NameLog(const Options& options, int64_t fork_time_ns, bool is_backdated);
 
-  void AppendAnswer(const proto::FileQuery& query, const proto::FileAnswer& answer) const;
+  void AppendAnswer(const proto::FileQuery& query, const proto::FileAnswer& answer,
+                    bool has_directory_changed) const;
 
   // These three concern the loaded names in the directory of `query`.
   RemovalWatch::Names ListNames(const proto::FileQuery& query) const;

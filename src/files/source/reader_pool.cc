@@ -1,6 +1,7 @@
 #include "files/source/reader_pool.h"
 
 #include <spawn.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -16,7 +17,7 @@
 #include "files/source/change_times.h"
 #include "files/source/removed_names.h"
 #include "files/system_files.h"
-#include "files/view/private_layers.h"
+#include "files/view/copied_directories.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
 
@@ -124,7 +125,7 @@ void ReaderPool::StartRemovalWatch() {
   if (roots_->mount_watch == nullptr) return;
   absl::call_once(removal_watch_flag_, [this] {
     removal_watch_.emplace(roots_->directories.at("/").Get(),
-                           roots_->mount_watch->GetInitialMounts(), RemovalWatch::Limits());
+                           roots_->mount_watch->GetInitialMounts());
   });
 }
 
@@ -171,6 +172,31 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
   return AddRemovedNames(query, names, get_state, answer);
 }
 
+// No watch covers the overlay of a parent that is a clone.
+absl::Status ReaderPool::ApplyWhiteouts(const proto::FileQuery& query,
+                                        proto::FileAnswer& answer) const {
+  if (roots_->mount_watch == nullptr || query.kind() == proto::FileQuery::BLOCK) {
+    return absl::OkStatus();
+  }
+  const bool is_lookup = query.kind() == proto::FileQuery::ATTRIBUTES;
+  if (!is_lookup && answer.error_number() != 0) return absl::OkStatus();
+  const std::string path =
+      is_lookup ? std::filesystem::path(query.path()).parent_path().native() : query.path();
+  const MountEntry& mount = roots_->mount_watch->GetInitialMounts().FindMount(path);
+  if (mount.file_system_type != "overlay") return absl::OkStatus();
+  const RemovalWatch::Names names =
+      ListNamesRemovedSince(query.expected_version().device(),
+                            RebasePath(path, mount.mount_point, mount.root), roots_->fork_time_ns);
+  const auto get_state = [&](const std::string& name) {
+    const auto entry = names.find(name);
+    if (entry == names.end()) return RemovalWatch::NameState::kNotRemoved;
+    return entry->second ? RemovalWatch::NameState::kRemovedDirectory
+                         : RemovalWatch::NameState::kRemovedFile;
+  };
+  return is_lookup ? CheckLookup(query, answer, get_state)
+                   : AddRemovedNames(query, names, get_state, answer);
+}
+
 // If the parent is a clone, its first write in a directory gives that a new birth time.
 bool ReaderPool::IsCopiedSinceFork(const std::string& path,
                                    const proto::FileAttributes& attributes) const {
@@ -181,9 +207,8 @@ bool ReaderPool::IsCopiedSinceFork(const std::string& path,
   }
   const MountEntry& mount = roots_->mount_watch->GetInitialMounts().FindMount(path);
   return mount.file_system_type == "overlay" &&
-         PrivateLayers::IsCopiedDirectory(version.device(),
-                                          RebasePath(path, mount.mount_point, mount.root),
-                                          version.birth_time_ns());
+         IsCopiedDirectory(version.device(), RebasePath(path, mount.mount_point, mount.root),
+                           version.birth_time_ns());
 }
 
 void ReaderPool::ApplyRenameWatch(const std::string& path,
@@ -256,8 +281,10 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
     if (!entry.has_attributes()) continue;
     CompleteAttributes(query, JoinPath(query.path(), entry.name()), *entry.mutable_attributes());
   }
+  const bool has_directory_changed = !answer.directory_handle().empty();
   FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));
-  if (name_log_.has_value()) name_log_->AppendAnswer(query, answer);
+  FF_RETURN_IF_ERROR(ApplyWhiteouts(query, answer));
+  if (name_log_.has_value()) name_log_->AppendAnswer(query, answer, has_directory_changed);
   return result;
 }
 

@@ -48,6 +48,7 @@ class ReaderPool final : public FileOrigin {
                           proto::FileAttributes& attributes) const;
   absl::Status CheckBlock(const proto::FileQuery& query, proto::FileResult& result) const;
   absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
+  absl::Status ApplyWhiteouts(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   // A null `reader` has ended.
   void ReleaseReader(std::unique_ptr<Reader> reader);
 

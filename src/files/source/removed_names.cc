@@ -1,7 +1,5 @@
 #include "files/source/removed_names.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <sys/stat.h>
 
@@ -19,22 +17,15 @@ using NameState = RemovalWatch::NameState;
 // file without that, and get ENOTDIR below a file.
 bool HidesRemoval(const proto::FileAttributes& successor, NameState state) {
   if (state == NameState::kNotRemoved) return false;
-  if (S_ISDIR(successor.mode())) return state != NameState::kRenameTarget;
-  return state == NameState::kRemovedDirectory ||
+  return S_ISDIR(successor.mode()) || state == NameState::kRemovedDirectory ||
          (S_ISREG(successor.mode()) && successor.version().size_bytes() == 0);
 }
 
 // fanotify does not tell a file from a link, which a walk can follow to a directory. Without a
-// type, each walk looks the name up and fails. A name such as job.log or job.log.1 is taken for a
+// type, each walk looks the name up and fails. A name such as job.log or notes~ is taken for a
 // file.
 uint32_t GuessFileType(const std::string& name) {
-  constexpr size_t kMaxExtensionLength = 5;
-  const std::vector<absl::string_view> parts = absl::StrSplit(name, '.');
-  const auto is_extension = [](absl::string_view part) {
-    return !part.empty() && part.size() <= kMaxExtensionLength &&
-           std::ranges::all_of(part, absl::ascii_islower);
-  };
-  return std::any_of(parts.begin() + 1, parts.end(), is_extension) ? DT_REG : DT_UNKNOWN;
+  return name.find_first_of(".~#") != std::string::npos ? DT_REG : DT_UNKNOWN;
 }
 
 }  // namespace

@@ -1,54 +1,15 @@
 #include "files/view/private_layers.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/synchronization/mutex.h>
-#include <sys/sysmacros.h>
-#include <sys/xattr.h>
-
 #include <climits>
 
 #include "files/disk_space_watch.h"
 #include "files/file_lookup.h"
-#include "process/directory_identity.h"
+#include "files/view/copied_directories.h"
 #include "process/mounts.h"
 #include "protocol/full_disk_error.h"
 
 namespace flockfork {
 namespace {
-
-// The descriptors of the upper directories of all PrivateLayers objects.
-struct UpperDirectories {
-  static UpperDirectories& GetInstance() {
-    static auto* const instance = new UpperDirectories;
-    return *instance;
-  }
-
-  absl::Mutex mutex;
-  absl::flat_hash_map<dev_t, int> fds_by_overlay_device ABSL_GUARDED_BY(mutex);
-};
-
-void RegisterUpperDirectory(int overlay_fd, int upper_fd) {
-  struct statx status {};
-  if (statx(overlay_fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, /*mask=*/0, &status) != 0) return;
-  UpperDirectories& directories = UpperDirectories::GetInstance();
-  const absl::MutexLock lock(&directories.mutex);
-  directories.fds_by_overlay_device[makedev(status.stx_dev_major, status.stx_dev_minor)] = upper_fd;
-}
-
-void UnregisterUpperDirectory(int upper_fd) {
-  UpperDirectories& directories = UpperDirectories::GetInstance();
-  const absl::MutexLock lock(&directories.mutex);
-  absl::erase_if(directories.fds_by_overlay_device,
-                 [upper_fd](const auto& entry) { return entry.second == upper_fd; });
-}
-
-UniqueFd DuplicateUpperDirectory(dev_t overlay_device) {
-  UpperDirectories& directories = UpperDirectories::GetInstance();
-  const absl::MutexLock lock(&directories.mutex);
-  const auto entry = directories.fds_by_overlay_device.find(overlay_device);
-  if (entry == directories.fds_by_overlay_device.end()) return {};
-  return UniqueFd(fcntl(entry->second, F_DUPFD_CLOEXEC, 0));
-}
 
 // The paths are relative to the working directory, which has the directories "lower" and `base`.
 absl::StatusOr<UniqueFd> CreateOverlay(const std::string& base, size_t index, UniqueFd& upper) {
@@ -107,7 +68,7 @@ absl::Status PrivateLayers::CheckDiskSpace() const {
 }
 
 PrivateLayers::~PrivateLayers() {
-  for (const Layer& layer : layers_) UnregisterUpperDirectory(layer.upper_directory.Get());
+  for (const Layer& layer : layers_) UnregisterOverlay(layer.upper_directory.Get());
   CheckDiskSpace().IgnoreError();
   if (std::error_code error; has_directory_) remove_all(directory_, error);
 }
@@ -129,25 +90,9 @@ absl::StatusOr<UniqueFd> PrivateLayers::MountOverlay(UniqueFd lower, const std::
   if (!overlay.ok()) overlay = CreateOverlay(".", layers_.size(), upper);
   FF_RETURN_IF_ERROR(overlay.status());
   FF_RETURN_IF_ERROR(MoveMount(overlay->Get(), AT_FDCWD, "lower"));
-  RegisterUpperDirectory(overlay->Get(), upper.Get());
+  RegisterOverlay(overlay->Get(), upper.Get(), lower.Get());
   layers_.push_back({view_path, std::move(upper), std::move(lower), is_served});
   return overlay;
-}
-
-// overlayfs gives each copy an origin, and a redirect before it renames one.
-bool PrivateLayers::IsCopiedDirectory(dev_t device, const std::string& path,
-                                      int64_t birth_time_ns) {
-  const UniqueFd upper = DuplicateUpperDirectory(device);
-  if (!upper.IsValid()) return false;
-  const absl::StatusOr<UniqueFd> directory =
-      OpenWithoutLinks(upper.Get(), path, O_RDONLY | O_DIRECTORY);
-  if (!directory.ok()) return false;
-  const auto lacks_attribute = [&](const char* name) {
-    return fgetxattr(directory->Get(), name, nullptr, 0) < 0 && errno == ENODATA;
-  };
-  return ReadDirectoryIdentity(directory->Get(), "").birth_time_ns == birth_time_ns &&
-         fgetxattr(directory->Get(), "trusted.overlay.origin", nullptr, 0) >= 0 &&
-         lacks_attribute("trusted.overlay.redirect") && lacks_attribute("trusted.overlay.opaque");
 }
 
 bool PrivateLayers::IsOnDisk() const {

@@ -45,10 +45,6 @@ class PrivateLayers {
   absl::StatusOr<UniqueFd> MountOverlay(UniqueFd lower, const std::string& view_path,
                                         bool is_served);
 
-  // Whether the directory with `birth_time_ns` at `path` within the overlay `device`, of any
-  // process on this host, is only the upper half of the lower directory at that path. Thread-safe.
-  static bool IsCopiedDirectory(dev_t device, const std::string& path, int64_t birth_time_ns);
-
   // False if there are no layers, or if they are in memory.
   bool IsOnDisk() const;
 

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "checkpoint/files/fanotify_group.h"
+
+namespace flockfork {
+
+// Tells each of several watches which names of its start have been deleted, replaced or renamed
+// away. Beyond its limits, it takes a name for removed unless it knows better. Does no I/O.
+class RemovalLog {
+ public:
+  // A later value fails more lookups.
+  enum class NameState : uint8_t {
+    kNotRemoved,   // Unchanged, or absent at the start.
+    kRemovedFile,  // Anything but a directory. This and the next can have a successor.
+    kRemovedDirectory,
+  };
+  struct Limits {
+    size_t max_changed_name_count = 1'800'000;  // Of 17 bytes each, in a table of 2^21 - 1.
+    size_t max_removal_bytes = size_t{32} << 20;
+  };
+  using Names = absl::flat_hash_map<std::string, bool>;  // Each with whether it was a directory.
+
+  static const uint64_t kEventMask;
+
+  explicit RemovalLog(Limits limits) : limits_(limits) {}
+
+  // Returns the watch's start, which is the sequence number of the next event.
+  uint64_t AddWatch();
+  void RemoveWatch(uint64_t start);
+  bool HasWatches() const { return !starts_.empty(); }
+
+  // `event` is of a group with FAN_REPORT_DFID_NAME_TARGET and FAN_REPORT_TID.
+  void RecordEvent(const FanotifyGroup::Event& event);
+
+  // Returns std::nullopt if a limit has made the list incomplete.
+  std::optional<Names> ListRemovedNames(uint64_t start, const std::string& directory_handle) const;
+  NameState GetNameState(uint64_t start, const std::string& directory_handle,
+                         const std::string& name) const;
+
+ private:
+  // Concerns the watches that have started after the name's previous event.
+  struct Removal {
+    uint64_t previous_sequence = 0;
+    uint64_t sequence = 0;
+    bool is_directory = false;
+
+    bool IsFirstEventSince(uint64_t start) const {
+      return previous_sequence < start && start <= sequence;
+    }
+  };
+  struct Change {
+    std::string directory_handle;
+    std::string name;
+    Removal removal;
+  };
+  using RemovalsByName = absl::flat_hash_map<std::string, std::vector<Removal>>;
+
+  bool IsNeeded(const Removal& removal) const;
+  bool IsIncomplete(uint64_t start, const std::string& directory_handle) const;
+  void RecordRemoval(Change change, uint64_t mask);
+  void ForgetDirectory(const std::string& handle);
+
+  const Limits limits_;
+  uint64_t sequence_ = 0;  // Of the last event.
+  std::multiset<uint64_t> starts_;
+  absl::flat_hash_map<size_t, uint64_t> last_sequences_by_name_hash_;
+  absl::flat_hash_map<pid_t, Change> renames_by_tid_;  // Each thread's last event, if a rename.
+  absl::flat_hash_map<std::string, RemovalsByName> removals_by_handle_;
+  size_t removal_bytes_ = 0;
+  // The last removal that has not been stored: in each directory, and in an unknown one.
+  absl::flat_hash_map<size_t, uint64_t> lost_sequences_by_handle_hash_;
+  uint64_t lost_sequence_ = 0;
+};
+
+}  // namespace flockfork
