@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from containers import GROUP_ID
 from file_views import AS_USER, MIRROR, run_view_pool
-from local_pool import wait_until
 
 CHANGE_MESSAGE = "has changed on the parent's host"
 
@@ -75,10 +74,14 @@ def test_later_mount_gives_no_other_bytes(view, script, path):
     assert result == "old\n" or CHANGE_MESSAGE in result["failure"]
 
 
+# `mkfs -d` would write times in whole seconds, which can count as later than the fork.
+CREATE_VOLUME = """mkdir volume files; truncate -s 8M disk; mkfs.ext4 -q -I 256 disk
+unshare --mount sh -ec 'mount disk volume; echo old >volume/label; umount volume'"""
+
+
 def test_exchanged_volume_on_the_same_device_gives_no_other_bytes(view):
     view.run_script(
-        "mkdir volume files; echo old >files/label; truncate -s 8M disk;"
-        "mkfs.ext4 -q -d files disk; offset=$(grep -aob old$ disk | head -1 | cut -d: -f1);"
+        f"{CREATE_VOLUME}; offset=$(grep -aob old$ disk | head -1 | cut -d: -f1);"
         "cp disk next; printf new | dd of=next bs=1 seek=$offset conv=notrunc status=none"
     )
     device = view.run_script("losetup --find --show disk").strip()
@@ -94,13 +97,28 @@ def test_exchanged_volume_on_the_same_device_gives_no_other_bytes(view):
     assert result == "old\n" or CHANGE_MESSAGE in str(result), result
 
 
+REMOUNT_SCRIPT = """printf '>read\\nA\\n' >reads.fa
+device=$(losetup --find --show disk)
+trap 'kill $!; wait; umount --lazy volume; losetup --detach $device' EXIT
+mount -r $device volume; mkfifo ready
+"$0" serve remounted -- "$1" -c 'import sys
+print(open(sys.argv[1]).read() + open("volume/label").read(), end="")' {} >ready &
+read line <ready
+for round in 1 2; do
+    "$0" map --parent=remounted --clones=1 --input=reads.fa --output=- --allow-split-dependence
+    until umount volume; do sleep 0.1; done  # The fork's reader ends after the job.
+    mount -r $device volume
+done"""
+
+
+def test_job_of_an_attached_parent_reads_a_volume_that_was_mounted_again(view):
+    view.run_script(CREATE_VOLUME)
+    command = ["unshare", "--mount", "sh", "-ec", REMOUNT_SCRIPT, view.pool.flockfork_path]
+    assert view.run_program(*command, sys.executable).stdout == ">read\nA\nold\n" * 2
+
+
 def test_volume_is_served_after_an_unrelated_mount(view):
-    view.run_script(
-        "mkdir volume files; echo old >files/label; truncate -s 8M disk; mkfs.ext4 -q -d files disk"
-    )
-    # mkfs stores whole seconds, and a file of the fork's own second counts as changed.
-    creation_second = int(time.time())
-    wait_until(lambda: time.time() > creation_second + 1.1)
+    view.run_script(CREATE_VOLUME)
     with view.start_fork(prefix=format_mount_namespace("mount disk volume")) as fork:
         script = "mount -t tmpfs files files && mount -o remount,ro volume"
         assert fork.evaluate(f"os.system({script!r})", member_id=0) == 0

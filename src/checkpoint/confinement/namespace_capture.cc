@@ -290,6 +290,7 @@ absl::Status NamespaceCapture::DescribeMounts(const GuestPathOpener& open_in_gue
   UniqueFd watched_table(fcntl(mount_table_.Get(), F_DUPFD_CLOEXEC, 0));
   if (!watched_table.IsValid()) return MakeErrnoError("cannot keep the process's mountinfo open");
   roots_->mount_watch = std::make_shared<MountWatch>(std::move(watched_table), root_fd, guest);
+  roots_->superblock_ids = roots_->mount_watch->ListSuperblocks();
   roots_->rename_watch.AddFileSystems(root_fd, guest);
   // A mount belongs to one namespace.
   if (GetMountId(root_fd) == GetMountId(AT_FDCWD, "/") || !guest.HasRestriction(daemon, machine)) {

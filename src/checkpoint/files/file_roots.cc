@@ -35,6 +35,7 @@ absl::StatusOr<std::shared_ptr<const FileRoots>> RenewFileRoots(const FileRoots&
   const auto renewed = std::make_shared<FileRoots>();
   renewed->rename_watch.AddFileSystems(roots.rename_watch);
   renewed->mount_watch = roots.mount_watch;
+  if (roots.mount_watch != nullptr) renewed->superblock_ids = roots.mount_watch->ListSuperblocks();
   renewed->fork_time_ns = ToNanoseconds(ReadClock(CLOCK_REALTIME_COARSE));
   if (file_time_ns != 0) renewed->BackdateFiles(file_time_ns);
   FF_ASSIGN_OR_RETURN(renewed->mount_namespace, DuplicateIfValid(roots.mount_namespace));

@@ -29,7 +29,8 @@ struct FileRoots {
   // By path: the root directory, the working directory and those between them, with O_PATH.
   std::map<std::string, UniqueFd> directories;
   RenameWatch rename_watch;
-  std::shared_ptr<MountWatch> mount_watch;  // Null for a stored image.
+  std::shared_ptr<MountWatch> mount_watch;   // Null for a stored image.
+  MountWatch::SuperblockIds superblock_ids;  // Of the fork instant.
 };
 
 // File timestamps come from a clock that advances once a tick. After this wait, a file that was

@@ -59,32 +59,30 @@ MountWatch::MountWatch(UniqueFd mountinfo, int root_fd, const MountTable& mounts
     if (mount.file_system_type.starts_with("fuse") || !mounts.GetKeys(path).network_key.empty()) {
       excluded_directories.push_back(path);
     }
-    if (!IsDiskMount(mount) ||
-        std::ranges::any_of(excluded_directories, std::bind_front(IsWithin, path))) {
-      continue;
+    if (IsDiskMount(mount) &&
+        std::ranges::none_of(excluded_directories, std::bind_front(IsWithin, path))) {
+      disk_mount_points_.push_back(path);
     }
-    const int id = GetSuperblockId(root_fd, path);
-    if (id >= 0) superblock_ids_[path] = id;
   }
 }
 
-bool MountWatch::HasNewSuperblock(const MountEntry& mount) {
-  const auto entry = superblock_ids_.find(mount.mount_point);
-  if (entry == superblock_ids_.end() || verified_mount_points_.contains(entry->first)) return false;
-  const int id = GetSuperblockId(root_.Get(), entry->first);
-  if (id == entry->second) verified_mount_points_.insert(entry->first);
-  return id >= 0 && id != entry->second;
+MountWatch::SuperblockIds MountWatch::ListSuperblocks() const {
+  SuperblockIds ids;
+  for (const std::string& path : disk_mount_points_) {
+    if (const int id = GetSuperblockId(root_.Get(), path); id >= 0) ids[path] = id;
+  }
+  return ids;
 }
 
 absl::StatusOr<bool> MountWatch::HasOtherMount(const std::string& path,
-                                               const std::string& base_directory) {
+                                               const std::string& base_directory,
+                                               const SuperblockIds& superblock_ids) {
   const absl::MutexLock lock(&mutex_);
   pollfd change{.fd = mountinfo_.Get(), .events = POLLPRI};
   is_outdated_ |= poll(&change, 1, /*timeout=*/0) != 0;
   if (is_outdated_) {
     FF_ASSIGN_OR_RETURN(current_mounts_, ReadMountTable(mountinfo_.Get()));
     is_outdated_ = false;
-    verified_mount_points_.clear();
   }
   // The table is empty once the root directory has been unmounted, which its descriptor survives.
   if (current_mounts_.GetMounts().empty()) return false;
@@ -95,9 +93,13 @@ absl::StatusOr<bool> MountWatch::HasOtherMount(const std::string& path,
   const MountKeys initial_keys = initial_mounts_.GetKeys(path);
   const MountKeys current_keys = current_mounts_.GetKeys(path);
   // autofs can also mount a local volume.
-  return initial_keys.network_key != kAutomountKey && current_keys.network_key != kAutomountKey &&
-         (!initial_keys.HasSameFiles(current_keys) ||
-          HasNewSuperblock(initial_mounts_.FindMount(path)));
+  if (initial_keys.network_key == kAutomountKey || current_keys.network_key == kAutomountKey) {
+    return false;
+  }
+  if (!initial_keys.HasSameFiles(current_keys)) return true;
+  const auto entry = superblock_ids.find(initial_mounts_.FindMount(path).mount_point);
+  const int id = entry == superblock_ids.end() ? -1 : GetSuperblockId(root_.Get(), entry->first);
+  return id >= 0 && id != entry->second;
 }
 
 }  // namespace flockfork

@@ -151,7 +151,7 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
   const auto base = std::find_if(roots_->directories.rbegin(), roots_->directories.rend(),
                                  [&](const auto& entry) { return IsWithin(path, entry.first); });
   const absl::StatusOr<bool> has_other_mount =
-      roots_->mount_watch->HasOtherMount(path, base->first);
+      roots_->mount_watch->HasOtherMount(path, base->first, roots_->superblock_ids);
   if (!has_other_mount.ok()) return absl::UnavailableError(has_other_mount.status().message());
   return *has_other_mount ? MakeChangedFileError(query.path()) : absl::OkStatus();
 }
