@@ -41,6 +41,11 @@ DESCRIPTOR_WRITES = [
     "os.copy_file_range(os.open('table', os.O_RDONLY), fd, 1)",
     "copy = os.dup(fd); os.write(copy, b'x'); os.close(copy)",
     "mapping = mmap.mmap(fd, 0); mapping[0] = 0; mapping.close()",
+    "libc.mmap.restype = ctypes.c_size_t; page = libc.mmap(None, 1, 1, mmap.MAP_SHARED, fd, 0)\n"
+    "page = ctypes.c_void_p(page); libc.mprotect(page, 1, 3); ctypes.memset(page, 0, 1)\n"
+    "libc.munmap(page, 1)",
+    "copy = os.dup(2); os.close(2); os.open(f'descriptor{index}', os.O_RDWR)\n"
+    "libc.dprintf(2, b'x'); os.dup2(copy, 2); os.close(copy)",
     "copy = libc.fdopen(os.dup(fd), b'w'); libc.fputs(b'x', copy); libc.fclose(copy)",
     "subprocess.run(['echo', 'x'], stdout=fd)",
     "subprocess.run(['bash', '-c', f'echo x >&{fd}'], pass_fds=[fd])",
@@ -51,6 +56,7 @@ STREAM_WRITES = [
     "libc.fputs(b'x', stream)",
     "libc.fputs(b'x\\n', stream); libc.rewind(stream); libc.fgetc(stream)",
     "libc.fwrite(bytes(1 << 20), 1, 1 << 20, stream)",
+    "libc.fwrite(bytes(1 << 20), 1, 1 << 20, stream); libc.rewind(stream); libc.fgetc(stream)",
     "os.write(libc.fileno(stream), b'x')",
     "libc.fclose(libc.fopen(path.encode(), b'r+')); libc.fputs(b'x', stream)",
 ]

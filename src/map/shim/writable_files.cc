@@ -69,6 +69,10 @@ void RecordOpenEffect(int directory_fd, const char* path) {
       shim.InterceptAccess(FileAccess::kChange, directory_fd, path);
     }
   });
+  // The open can have taken the number of a standard stream.
+  const int saved_errno = errno;
+  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) RecordDescriptorChange(fd);
+  errno = saved_errno;
 }
 
 // A vfork(2) child shares the slots, and also the log.
@@ -89,8 +93,17 @@ FILE* RecordStreamOpen(const char* path, FILE* stream, const char* mode) {
   return stream;
 }
 
+// The column has 16 bits, so a write can leave it as it is.
+void RecordStreamFlush(FILE* stream) {
+  if (has_watched_file && stream != nullptr && stream->_cur_column == kUnwrittenColumn &&
+      __fwriting(stream) != 0) {
+    stream->_cur_column = 0;
+  }
+}
+
 void RecordStreamClose(FILE* stream) {
-  if (has_watched_file && stream->_cur_column == kUnwrittenColumn && __fwriting(stream) == 0 &&
+  RecordStreamFlush(stream);
+  if (has_watched_file && stream->_cur_column == kUnwrittenColumn &&
       FindSlot(fileno(stream)) != nullptr) {
     RecordAccess(FileAccess::kUnwrittenStreamClose, fileno(stream));
   }

@@ -17,6 +17,7 @@ void RecordDescriptorChange(int fd);
 
 // `stream` can be null. It is returned.
 FILE* RecordStreamOpen(const char* path, FILE* stream, const char* mode);
+void RecordStreamFlush(FILE* stream);
 void RecordStreamClose(FILE* stream);
 
 }  // namespace flockfork

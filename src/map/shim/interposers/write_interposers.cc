@@ -103,9 +103,8 @@ ssize_t InterposePositionedWrite(int fd, const void* buffer, size_t size, off_t 
 }
 
 void* InterposeMap(void* hint, size_t size, int protection, int flags, int fd, off_t offset) {
-  if ((protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
-    RecordDescriptorChange(fd);
-  }
+  // mprotect(2) can make it writable later.
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) RecordDescriptorChange(fd);
   return GetNextDefinition<InterposeMap>("mmap")(hint, size, protection, flags, fd, offset);
 }
 
@@ -155,5 +154,23 @@ FF_INTERPOSE_CHANGE(pwritev64v2, first)
 FF_INTERPOSE_CHANGE(sendfile, first)
 FF_INTERPOSE_CHANGE(sendfile64, first)
 FF_INTERPOSE_CHANGE(splice, third)
+
+// These end a stream's write mode.
+#define FF_INTERPOSE_FLUSH(name)                                           \
+  namespace name##_interposer {                                            \
+    Word ForwardCall(FILE*, Word, Word) FF_EXPORT_AS(#name);               \
+    Word ForwardCall(FILE* stream, Word second, Word third) {              \
+      RecordStreamFlush(stream);                                           \
+      return GetNextDefinition<ForwardCall>(#name)(stream, second, third); \
+    }                                                                      \
+  }
+
+FF_INTERPOSE_FLUSH(fflush)
+FF_INTERPOSE_FLUSH(fseek)
+FF_INTERPOSE_FLUSH(fseeko)
+FF_INTERPOSE_FLUSH(fseeko64)
+FF_INTERPOSE_FLUSH(fsetpos)
+FF_INTERPOSE_FLUSH(fsetpos64)
+FF_INTERPOSE_FLUSH(rewind)
 
 }  // namespace flockfork
