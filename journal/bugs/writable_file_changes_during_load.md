@@ -12,7 +12,7 @@ inheritance by another program. glibc's writes of a stream cannot be interposed,
 **Test.** `tests/map/test_resident_writable_files.py`. The four cases of another process's change failed on the old code. `test_own_writes_do_not_count` has 27 ways to write.
 
 A reviewer (a model) found that the first fix refused a parent whose open had copied a file of an overlay's lower layer. An open that itself gives the file another version
-now counts as the program's change (`test_copy_by_an_overlay_does_not_count`). The same reviewer found three own writes that went unseen: a multiple of 64 KiB, at which the column wraps, before a `rewind`;
+now counts as the program's change, also that of SQLite, which was refused before too (`test_copy_by_an_overlay_does_not_count`). The same reviewer found three own writes that went unseen: a multiple of 64 KiB, at which the column wraps, before a `rewind`;
 `mprotect` on a read-only mapping; and an open that gets descriptor 2. They are cases of `test_own_writes_do_not_count`.
 
 **Cost.** One `fstat` for each write before the fork point, once such a file was opened. A program that changes a file that it has read only through io_uring, POSIX AIO, `dprintf` or a raw system call

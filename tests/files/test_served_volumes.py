@@ -3,7 +3,6 @@
 import mmap
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 import pytest

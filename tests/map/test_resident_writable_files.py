@@ -1,5 +1,6 @@
 """A resident parent tells its own writes to a file that it has loaded from those of others."""
 
+import subprocess
 import sys
 
 import pytest
@@ -113,8 +114,10 @@ def test_copy_by_an_overlay_does_not_count(client):
         (client.directory / name).mkdir()
     for name in ("descriptor", "stream"):
         (client.directory / "lower" / name).write_text("old\n")
+    subprocess.run(["sqlite3", client.directory / "lower/genes", "CREATE TABLE a(b)"], check=True)
     mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged"
     script = "time.sleep(0.05); open('merged/descriptor', 'r+').close()\n"
+    script += "import sqlite3; sqlite3.connect('merged/genes').close()\n"
     script += "libc.fclose(libc.fopen(b'merged/stream', b'r+'))"
     prefix = ["unshare", "--mount", "sh", "-ec", f'{mount}; exec "$@"', "sh"]
     client.start_ready_parent(command=[*prefix, *format_command(script)])

@@ -18,7 +18,7 @@ namespace {
 constexpr uint16_t kUnwrittenColumn = 0xa5c3;
 
 std::atomic<bool> has_watched_file = false;
-// Of the file that this thread is about to open, if that is watched. Otherwise its inode is 0.
+// Of the file that this thread is about to open for update. Otherwise its inode is 0.
 [[gnu::tls_model("initial-exec")]] thread_local FileVersion version_before_open;
 
 // Returns the slot of the file, and a value for it other than 0.
@@ -50,13 +50,13 @@ bool RecordAccess(FileAccess access, int fd) {
 
 bool WatchWritableFile(int directory_fd, const char* path, int flags) {
   struct stat status {};
-  if ((flags & (O_ACCMODE | O_TRUNC | O_EXCL | O_NOFOLLOW | O_PATH)) != O_RDWR ||
-      !HasResidentLog() || fstatat(directory_fd, path, &status, /*flags=*/0) != 0 ||
-      !S_ISREG(status.st_mode)) {
+  if ((flags & (O_ACCMODE | O_TRUNC | O_EXCL | O_PATH)) != O_RDWR || !HasResidentLog() ||
+      fstatat(directory_fd, path, &status, /*flags=*/0) != 0 || !S_ISREG(status.st_mode)) {
     return false;
   }
-  has_watched_file = true;
   version_before_open = ReadFileVersion(directory_fd, path).value_or(FileVersion());
+  if ((flags & O_NOFOLLOW) != 0) return false;  // LogInterposedOpen handles the opens of SQLite.
+  has_watched_file = true;
   const auto [slot, key] = LocateSlot(status);
   uint64_t previous_key = 0;
   return slot.compare_exchange_strong(previous_key, key) || previous_key == key;
