@@ -232,10 +232,13 @@ def test_input_is_deleted_only_if_the_output_fits(shared_pool, tmp_path, has_wra
     assert (tmp_path / "reads.fa").exists() != has_space
 
 
-def test_program_that_deletes_a_file_keeps_the_late_output_of_its_child(shared_pool, tmp_path):
-    script = """import os, subprocess, sys
+@pytest.mark.parametrize("suffix", ["", "&"], ids=["child", "orphan"])
+def test_program_that_deletes_a_file_keeps_the_late_output_of_its_child(
+    shared_pool, tmp_path, suffix
+):
+    script = f"""import os, subprocess, sys
 open("scratch", "w").close()
-subprocess.Popen(["sh", "-c", "while [ -e scratch ]; do sleep 0.1; done; echo late"])
+subprocess.Popen(["sh", "-c", "(while [ -e scratch ]; do sleep 0.1; done; echo late) {suffix}"])
 print(len(open(sys.argv[1]).read()))
 os.unlink("scratch")"""
     (tmp_path / "reads.fa").write_text(">read\nACGT\n")

@@ -13,7 +13,6 @@
 #include "map/parent/input_bypass.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
-#include "system/procfs.h"
 
 namespace flockfork {
 namespace {
@@ -83,18 +82,16 @@ int ProgramProcess::WaitForExit() const {
   return info.si_code == CLD_EXITED ? W_EXITCODE(info.si_status, 0) : info.si_status;
 }
 
-bool ProgramProcess::HasChildWithOutput() const {
-  struct stat own_status {};
-  fstat(stdout_file_.Get(), &own_status);
-  for (const int tid : ListProcDirectory(pid_, "task").value_or(std::vector<int>())) {
-    const std::string children =
-        ReadProcFile(pid_, absl::StrCat("task/", tid, "/children")).value_or("");
-    for (const absl::string_view child : SplitWords(children)) {
-      struct stat status {};
-      if (stat(absl::StrCat("/proc/", child, "/fd/1").c_str(), &status) == 0 &&
-          status.st_dev == own_status.st_dev && status.st_ino == own_status.st_ino) {
-        return true;
-      }
+bool ProgramProcess::HasBackgroundWriter() const {
+  const std::filesystem::path own_path = absl::StrCat("/proc/self/fd/", stdout_file_.Get());
+  std::error_code error;
+  const std::filesystem::path own_target = read_symlink(own_path, error);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const std::filesystem::path path = entry.path() / "fd/1";
+    // A stat of another file could block on a hung mount.
+    if (entry.path().filename() != absl::StrCat(pid_) && read_symlink(path, error) == own_target &&
+        equivalent(path, own_path, error)) {
+      return true;
     }
   }
   return false;

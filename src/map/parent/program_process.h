@@ -37,8 +37,8 @@ class ProgramProcess {
   // Waits, as the reader of a pipe would, until no process has the program's standard output open.
   absl::Status WaitForOutputEnd() const;
 
-  // Whether a child of the first process has the program's standard output as its own.
-  bool HasChildWithOutput() const;
+  // Whether any process but the first has the program's standard output as its own.
+  bool HasBackgroundWriter() const;
 
   // Takes a further group of the command, such as that of timeout(1).
   absl::Status AddProcessGroup(pid_t group_id);

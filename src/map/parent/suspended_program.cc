@@ -105,10 +105,10 @@ absl::StatusOr<std::string> SuspendedProgram::FinishProgram(const SideEffects& e
   if (!has_parent) std::cerr << effects.log_text;
   FF_RETURN_IF_ERROR(has_parent ? ApplySideEffects(effects) : CheckProgram());
   const auto is_file = [](const Removal& removal) { return !removal.path.empty(); };
-  // A child can add output once the program has exited, as a wrapper can.
+  // A background process can add output once the program has exited, as a wrapper can.
   has_pending_removals_ = has_parent && !HasWrapper() &&
                           std::ranges::any_of(effects.removals, is_file) &&
-                          !process_.HasChildWithOutput();
+                          !process_.HasBackgroundWriter();
   if (has_pending_removals_) {  // The parent deletes the files at its exit.
     FF_ASSIGN_OR_RETURN(std::string output, process_.ReadOutput(fork_point_output_bytes_));
     fork_point_output_bytes_ += output.size();
