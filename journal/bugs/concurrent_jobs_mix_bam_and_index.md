@@ -9,6 +9,9 @@ Suspected by a tester (a model) of jobs. A developer (a model) reproduced it by 
 **Fix.** The index is renamed only while the output is the job's own, and replaces no file. The job then checks the output again, and withdraws its index if that has been replaced. After its rename, a job removes
 a `.bai` or `.csi` that is older than that rename. Each removal first renames the index and checks again, so that it can put back a later job's.
 
+A reviewer (a model) showed that a single job lost its index on a mount whose rename copies the file. A file of the same size directly after the rename now counts as the job's own
+(`IndexPublicationTest.RenameThatCopiesTheOutputKeepsItsIndex`).
+
 A lock was rejected: a paused host would keep it, and on NFS it can be local to a host.
 
 **Cost.** About five `statx` calls for each output.

@@ -61,6 +61,13 @@ absl::Status RemoveIndexIf(const fs::path& index_path,
 
 }  // namespace
 
+// On the mount of an object store, a rename copies the file, which keeps only its size.
+PublishedOutput InspectRenamedOutput(const fs::path& path, const struct statx& staged_status) {
+  const absl::StatusOr<struct statx> status = ReadCurrentStatus(path);
+  const bool is_own = status.ok() && status->stx_size == staged_status.stx_size;
+  return {path, is_own ? *status : staged_status};
+}
+
 absl::Status PublishIndexFile(const fs::path& staged_path, const fs::path& index_path,
                               const PublishedOutput& output) {
   constexpr int kMaxAttemptCount = 8;

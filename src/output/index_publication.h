@@ -13,8 +13,12 @@ namespace flockfork {
 // The output that a job has renamed to `path`.
 struct PublishedOutput {
   std::filesystem::path path;
-  struct statx status;  // From before or after the rename.
+  struct statx status;
 };
+
+// Call it directly after the rename of a file that had `staged_status`.
+PublishedOutput InspectRenamedOutput(const std::filesystem::path& path,
+                                     const struct statx& staged_status);
 
 // Durably renames `staged_path` to `index_path`, or deletes it if `output` has been replaced.
 absl::Status PublishIndexFile(const std::filesystem::path& staged_path,

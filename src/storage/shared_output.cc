@@ -128,7 +128,6 @@ class SharedOutput final : public DestinationStorage {
                            const OutputIndex& index) const override {
     FF_RETURN_IF_ERROR(FenceWriters());
     FF_ASSIGN_OR_RETURN(const struct statx status, FinishDataFile(parts));
-    const PublishedOutput output{file_.real_path(), status};
     const std::string index_path = GetPath("index") + index.suffix;
     if (!index.suffix.empty() &&
         (!CreateFile(index_path, index.content) || !SynchronizeDirectory(directory_))) {
@@ -144,6 +143,7 @@ class SharedOutput final : public DestinationStorage {
     if (mkdir(backup_directory.c_str(), S_IRWXU) != 0) return MakeWriteError();
     FF_RETURN_IF_ERROR(
         ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths, backup_directory));
+    const PublishedOutput output = InspectRenamedOutput(file_.real_path(), status);
     if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path, output));
     // A concurrent job can have published one since ReplaceFile has looked.
     for (const char* suffix : {".bai", ".csi"}) {

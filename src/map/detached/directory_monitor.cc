@@ -39,12 +39,14 @@ absl::Status ProbeFileSystem(const std::filesystem::path& directory) {
   return MakeFileError(error_number, "cannot reach " + directory.native());
 }
 
-void StartDirectoryMonitor(std::set<std::filesystem::path> directories, JobRecorder& recorder) {
-  std::thread([directories = std::move(directories), &recorder] {
+void StartDirectoryMonitor(std::set<std::filesystem::path> directories, bool is_cleanup,
+                           JobRecorder& recorder) {
+  std::thread([directories = std::move(directories), is_cleanup, &recorder] {
     BlockedThreadSampler sampler;
     for (bool was_blocked = false;;) {
       std::this_thread::sleep_for(kProbeInterval);
       for (const std::filesystem::path& directory : directories) WaitForAnswer(directory, recorder);
+      if (is_cleanup) continue;  // Its stall is never compared, so a slow deletion would end it.
       // A file system can answer statfs, and hang in reads or writes.
       const bool is_blocked =
           sampler.SampleProcesses(std::array{getpid()}) * kProbeInterval > kStallReportSeconds * 1s;

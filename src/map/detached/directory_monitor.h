@@ -11,7 +11,9 @@ namespace flockfork {
 absl::Status ProbeFileSystem(const std::filesystem::path& directory);
 
 // Starts threads that probe `directories` until the process exits, and that record a stall while
-// one of them has not answered for 10 s, or a thread has been blocked in a file system that long.
-void StartDirectoryMonitor(std::set<std::filesystem::path> directories, JobRecorder& recorder);
+// one of them has not answered for 10 s. Unless `is_cleanup`, a thread that is blocked in a file
+// system that long counts too.
+void StartDirectoryMonitor(std::set<std::filesystem::path> directories, bool is_cleanup,
+                           JobRecorder& recorder);
 
 }  // namespace flockfork

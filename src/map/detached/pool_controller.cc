@@ -370,7 +370,7 @@ absl::StatusOr<int> RunPoolController(const std::string& admin_socket_path,
   SetTemporaryNameTag(absl::StrCat(GetJobTag(order.record()), order.record().epoch(), "."));
   StartCleanupProcess();
   recorder->StartMonitor([] {});
-  StartDirectoryMonitor(ListJobDirectories(order), *recorder);
+  StartDirectoryMonitor(ListJobDirectories(order), order.record().has_ending_state(), *recorder);
   if (!order.record().summary().is_detached())
     return EndAttachedJob(admin_socket_path, order, *recorder);
   absl::StatusOr<MapOptions> options = LoadOptions(order, parse_options);
