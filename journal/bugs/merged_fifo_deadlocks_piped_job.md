@@ -6,7 +6,7 @@ Found by a tester (a model) of clients.
 
 **Cause.** [`PipelineGuard`](piped_jobs_deadlock_on_full_pool.md) recognized a writer only by its `--output`. A job's record does not name its merged files.
 
-**Fix.** A queued reader also buffers a pipe that another `flockfork` process has open for writing. An idle reader [gives up its host](sequential_writers_deadlock_piped_job.md) for a queued job that has the FIFO open, or its name as an argument.
+**Fix.** A queued reader also buffers a pipe that another `flockfork` process has open for writing. An idle reader [gives up its host](sequential_writers_deadlock_piped_job.md) for a queued job that has the FIFO open, or its path as an argument.
 
 **Cost.** A scan of `/proc` every 5 s while such a job is queued.
 

@@ -6,7 +6,7 @@ Found by a tester (a model), in a review of [the fix for piped jobs](piped_jobs_
 
 **Cause.** The reader forks after the first writer's bytes, and keeps its idle last clone. `PipelineGuard` acts only before the fork and while that is queued.
 
-**Fix.** Every 3 s, a reader without an unfinished task looks in `/proc` for a `map` that writes to its empty pipe, also through the standard output of other processes, and whose fork is queued. Such a `map` has a thread with a known name.
+**Fix.** Every 3 s, a reader without an unfinished task looks in `/proc` for a `map` that writes to its empty pipe, also through the standard output or the FIFOs of other processes, and whose fork is queued. Such a `map` has a thread with a known name.
 The reader then closes its queue, which ends its fork. Its next task, or the end of its input, forks again, without a queue timeout. While that fork waits, the pipe is spooled as before.
 
 The first version released its host for any queued job of its user that writes to a stream. A reviewer (a model) showed two regressions. `cat <(producer | map) <(map)` hung, because the second job kept that host.

@@ -1,6 +1,6 @@
 #include "map/job/pipe_writers.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -36,10 +36,37 @@ bool WritesToPipes(pid_t pid, const PipeNames& pipes) {
 
 bool NamesFifo(pid_t pid, const PipeNames& pipes) {
   const std::string arguments = ReadProcFile(pid, "cmdline").value_or("");
-  return std::ranges::any_of(pipes, [&arguments](const std::string& name) {
-    return name.starts_with('/') &&
-           absl::StrContains(arguments, name.substr(name.rfind('/') + 1) + '\0');
-  });
+  for (const absl::string_view word : absl::StrSplit(arguments, absl::ByAnyChar({"=\0", 2}))) {
+    const std::filesystem::path path =
+        std::filesystem::path(GetProcPath(pid, "cwd")) / std::string(word);
+    // The comparison of the names spares the file systems of all other arguments.
+    const auto is_named = [&path](const std::filesystem::path& fifo_path) {
+      std::error_code error;
+      return fifo_path.is_absolute() && fifo_path.filename() == path.filename() &&
+             canonical(path, error) == fifo_path;
+    };
+    if (std::ranges::any_of(pipes, is_named)) return true;
+  }
+  return false;
+}
+
+// Adds the anonymous pipes from which the writers of `pipes` read. A process that writes an
+// anonymous pipe through another descriptor than its standard output can drive several unrelated
+// jobs.
+void AddUpstreamPipes(PipeNames& pipes) {
+  for (const pid_t pid : FindProcesses([&](pid_t pid) { return WritesToPipes(pid, pipes); })) {
+    const auto is_known_fifo = [&pipes](const std::string& name) {
+      return name.starts_with('/') && pipes.contains(name);
+    };
+    PipeNames names;
+    if (pipes.contains(ReadProcLink(pid, "fd/1").value_or(""))) {
+      names = ListOpenFiles(pid, S_IRUSR);
+    } else if (std::ranges::any_of(ListOpenFiles(pid, S_IWUSR), is_known_fifo)) {
+      names = {ReadProcLink(pid, "fd/0").value_or("")};
+    }
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with("pipe:"); });
+    pipes.merge(names);
+  }
 }
 
 bool IsQueued(pid_t pid) {
@@ -66,16 +93,8 @@ bool HasQueuedWritingCommand(PipeNames pipes) {
   std::vector<pid_t> queued_pids = ListOtherCommands();
   std::erase_if(queued_pids, std::not_fn(IsQueued));
   if (queued_pids.empty()) return false;
-  // A process that writes the pipe through another descriptor can drive several unrelated jobs.
-  const auto is_filter = [&pipes](pid_t pid) {
-    return pipes.contains(ReadProcLink(pid, "fd/1").value_or(""));
-  };
   for (size_t pipe_count = 0; std::exchange(pipe_count, pipes.size()) != pipes.size();) {
-    for (const pid_t pid : FindProcesses(is_filter)) {
-      for (const std::string& name : ListOpenFiles(pid, S_IRUSR)) {
-        if (name.starts_with("pipe:")) pipes.insert(name);
-      }
-    }
+    AddUpstreamPipes(pipes);
   }
   return std::ranges::any_of(queued_pids, [&pipes](pid_t pid) {
     return WritesToPipes(pid, pipes) || NamesFifo(pid, pipes);

@@ -16,7 +16,7 @@ using PipeNames = std::set<std::string>;
 bool HasWritingCommand(const PipeNames& pipes);
 
 // Whether a command whose fork is queued writes to `pipes`, also through filters. One that
-// has not opened a FIFO yet counts if its arguments have that FIFO's name.
+// has not opened a FIFO yet counts if its arguments have that FIFO's path.
 bool HasQueuedWritingCommand(PipeNames pipes);
 
 }  // namespace flockfork
