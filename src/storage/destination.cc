@@ -1,5 +1,8 @@
 #include "storage/destination.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
 #include <thread>
 
 #include "base/parallel.h"
@@ -20,6 +23,10 @@ constexpr int kMaxRepairCount = 3;
 // MinIO hides a part while a repeated write replaces it.
 constexpr Duration kMissingPartTimeout = 10s;
 constexpr Duration kMissingPartInterval = 200ms;
+
+// Counts the uploads that may exist, and that the cleanup process does not know yet.
+ABSL_CONST_INIT std::atomic<int> creation_count = 0;
+ABSL_CONST_INIT std::atomic<bool> is_creation_stopped = false;
 
 std::shared_ptr<CredentialSource>& GetCleanupCredentials() {
   static auto* const credentials = new std::shared_ptr<CredentialSource>;
@@ -161,10 +168,23 @@ absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
   destination.set_has_index(options.has_index);
   std::optional<SignalDeferral> deferral;  // Only the reply has the ID that the abort needs.
   if (IsS3Url(name)) deferral.emplace();
+  const int added_count = IsS3Url(name) ? 1 : 0;
+  creation_count += added_count;
+  const absl::Cleanup finish_creation = [added_count] { creation_count -= added_count; };
+  if (is_creation_stopped) return absl::CancelledError();
   FF_RETURN_IF_ERROR(AddUrl(
       IsS3Url(name) ? BeginS3Output(destination, access) : BeginSharedOutput(destination), name));
   if (!options.outlives_process) ScheduleAbort(destination, access);
   return destination;
+}
+
+void StopDestinationCreation(Duration timeout) {
+  constexpr Duration kPollInterval = 5ms;
+  is_creation_stopped = true;
+  for (const TimePoint deadline = Clock::now() + timeout;
+       creation_count > 0 && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 absl::StatusOr<proto::Destination> ProbeDestination(const std::string& name,

@@ -45,6 +45,10 @@ absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
                                                     const DestinationOptions& options,
                                                     const StorageAccess& access);
 
+// Precedes the exit of this process. Makes BeginDestination fail, and waits for its running calls,
+// since only their replies have the IDs of the uploads.
+void StopDestinationCreation(Duration timeout);
+
 // Begins a destination and aborts it.
 absl::StatusOr<proto::Destination> ProbeDestination(const std::string& name,
                                                     const StorageAccess& access);

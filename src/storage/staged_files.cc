@@ -190,7 +190,11 @@ absl::Status FileStager::StageUpload(const std::string& url, const std::string& 
     });
     const absl::StatusOr<proto::PartReceipt> part = WritePart(destination, 0, 0, content, access);
     // The successor of another job's controller aborts the empty uploads to its keys.
-    if (absl::IsAborted(part.status()) && attempt_count < kMaxUploadAttemptCount) continue;
+    if (absl::IsAborted(part.status()) && attempt_count < kMaxUploadAttemptCount) {
+      // If this job's own successor has aborted it, this controller exits here.
+      UpdateFiles([&](StagedFiles& /*files*/) { upload->clear_destination(); });
+      continue;
+    }
     FF_RETURN_IF_ERROR(part.status());
     UpdateFiles([&](StagedFiles& /*files*/) { *upload->mutable_part() = *part; });
     const absl::MutexLock lock(&mutex_);

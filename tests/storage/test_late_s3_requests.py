@@ -28,15 +28,19 @@ def job(server):
         yield PublicationJob(server, proxy)
 
 
-def run_later_job(job, *options, endpoint_url=None):
-    """Replaces the output of `job`, without its proxy. Returns the bucket's objects."""
+def replace_output(job, endpoint_url, *options):
     input_url = f"{job.server.create_bucket()}/in.fa"
     job.server.write_object(input_url, b">read7\n%s\n" % (b"C" * READ_LENGTH))
     job.pool.run_command(
         *("map", "--clones=1", "--fork-timeout-ms=60000", *options, f"--input={input_url}"),
         *(f"--output={job.bucket_url}/{BAM}", "--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
-        env=job.pool.environment | format_s3_variables(endpoint_url or job.server.endpoint_url),
+        env=job.pool.environment | format_s3_variables(endpoint_url),
     )
+
+
+def run_later_job(job, *options):
+    """Replaces the output of `job`, without its proxy. Returns the bucket's objects."""
+    replace_output(job, job.server.endpoint_url, *options)
     return job.read_objects()
 
 
@@ -147,7 +151,7 @@ def test_unsorted_job_spares_the_index_of_a_concurrent_job(job):
     with run_fault_proxy(job.server.network) as proxy, ThreadPoolExecutor() as executor:
         proxy.handle_request = delay_deletion
         with delay_step(job, STEPS["commit_output"]) as process:
-            other_job = executor.submit(run_later_job, job, endpoint_url=proxy.endpoint_url)
+            other_job = executor.submit(replace_output, job, proxy.endpoint_url)
             assert is_deleting.wait(120)
         other_job.result()
     objects = job.read_objects()

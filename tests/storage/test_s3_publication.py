@@ -209,3 +209,20 @@ def test_successor_aborts_an_unrecorded_upload(pool):
             job.release_step()
         assert wait_for_state(job) == "succeeded"
         job.assert_outcome(job.read_objects(), "succeeded")
+
+
+def test_kill_during_the_creation_of_an_upload_leaves_none(pool):
+    with run_s3_server(StorageNetwork(pool)) as server, run_fault_proxy(server.network) as proxy:
+        job = HeldJob(server, proxy)
+        job.variables |= restrict_keys(server, *DOCUMENTED_ACTIONS)
+        job.hold_step("begin_index", is_early=True)
+        job.job_id = job.start_map("--detach", "--clone-hosts=host1").stdout.read().strip()
+        try:
+            assert job.is_held.wait(90)
+            process = pool.start_command("kill", job.job_id)
+            wait_until(lambda: pool.read_daemon_log("host1").count("starts its controller") == 2)
+        finally:
+            job.release_step()
+        assert process.wait(120) == 0
+        wait_until(lambda: job.count_uploads() == 0)
+        job.assert_outcome(job.read_objects(), "killed")

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <future>
 #include <thread>
 
+#include "base/fd_wait.h"
 #include "base/file_io.h"
 #include "base/installation.h"
 #include "base/random.h"
@@ -16,6 +18,7 @@
 #include "base/thread_start.h"
 #include "base/time.h"
 #include "job_service/records/job_rules.h"
+#include "protocol/controller_exit.h"
 #include "protocol/framing.h"
 #include "protocol/guest_protocol.h"
 
@@ -36,6 +39,7 @@ absl::StatusOr<std::unique_ptr<ControllerProcess>> ControllerProcess::Start(
   }
   FF_ASSIGN_OR_RETURN(std::unique_ptr<ControllerProcess> process, result.get());
   FF_RETURN_IF_ERROR(SendFrame(process->GetSocketFd(), order));
+  process->may_create_uploads_ = order.record().has_secret_spec();
   return process;
 }
 
@@ -72,6 +76,10 @@ absl::StatusOr<std::unique_ptr<ControllerProcess>> ControllerProcess::SpawnProce
 
 ControllerProcess::~ControllerProcess() {
   if (pid_ == 0) return;
+  if (may_create_uploads_) {
+    shutdown(socket_.Get(), SHUT_WR);  // The process then exits, which closes its end.
+    WaitForFdEvents(socket_.Get(), POLLRDHUP, Clock::now() + kControllerExitTimeout);
+  }
   kill(pid_, SIGKILL);
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, /*options=*/0));
 }

@@ -30,6 +30,7 @@ class ControllerProcess {
       const std::string& guest_socket_path);
 
   pid_t pid_ = 0;
+  bool may_create_uploads_ = false;
   UniqueFd socket_;
   UniqueFd log_;
   std::string log_name_;

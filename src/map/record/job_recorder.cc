@@ -15,6 +15,7 @@
 #include "output/cleanup_process.h"
 #include "output/output_file.h"
 #include "output/output_path.h"
+#include "protocol/controller_exit.h"
 #include "storage/shared_path.h"
 #include "storage/staged_files.h"
 
@@ -103,7 +104,10 @@ void JobRecorder::ReceiveReplies() {
     const bool is_open = socket_fd >= 0 && WaitForFdEvents(socket_fd, POLLIN, TimePoint::max()) &&
                          ReceiveFrame(socket_fd, reply, kMaxJobUpdateBytes, 24h).ok() &&
                          !reply.is_last();
-    if (IsDetached() && (!is_open || reply.is_killed())) _exit(EXIT_FAILURE);
+    if (IsDetached() && (!is_open || reply.is_killed())) {
+      StopDestinationCreation(kControllerExitTimeout);
+      _exit(EXIT_FAILURE);
+    }
     absl::ReleasableMutexLock lock(&mutex_);
     changed_.NotifyAll();
     if (is_open) {
