@@ -11,7 +11,7 @@ exempted only short extensions, and a reviewer (a model) failed walks with `job.
 
 **Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
 
-**Cost.** A walk fails in a directory that has lost a file without such a character, like `core`.
+**Cost.** A walk fails in a directory that has lost a file without such a character, like `core` (`deleted_file_without_extension_fails_walk.sh`). That regression stays, because a silently skipped sample was worse.
 
 **Open** for a link with such a name, such as `a.zarr` (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
 the exception, each deleted log fails `find` and `os.walk` again.
