@@ -20,5 +20,3 @@ If that clone is the queue's only worker, the fork may grow by one, and the ordi
 **Limits.** The only two or more clones of a job that all have a hung mount still wait. So does [the only clone of Python's `map`](hung_mount_hangs_python_map.md).
 
 **Test.** `test_only_clone_is_replaced_if_its_mount_hangs`, `GrowthTest.ExceedsItsMaximumByTheSuccessorOfAStalledClone`.
-
-**Open, by reading.** A job still hangs if all of its two or more clones have hung mounts.
