@@ -91,9 +91,9 @@ int ff_fork(const ff_fork_options* options, ff_cluster** cluster);
 #define FF_FORK_CALLING_THREAD 16U
 /* The call uses the attribute is_cancelled. */
 #define FF_FORK_CANCELLABLE 32U
-/* Clones keep the process ID and run no pthread_atfork handler, as they always do if the parent has
- * other threads than the workers of OpenBLAS. With FF_FORK_CALLING_THREAD, the result is -EINVAL.
- */
+/* Clones keep the process ID, as they always do if the parent has other threads than the workers of
+ * OpenBLAS. They run no pthread_atfork handler, except one that only marks a random generator for
+ * a new seed. With FF_FORK_CALLING_THREAD, the result is -EINVAL. */
 #define FF_FORK_KEEP_PROCESS_ID 128U
 
 /* ff_fork with a bitwise OR of FF_FORK_* flags. */

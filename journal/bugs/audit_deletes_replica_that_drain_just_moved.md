@@ -10,3 +10,22 @@ Found by a tester (a model), area `operations`. Scripts: `audit_deletes_replica_
 confirmation of the file cancels it. The mover verifies its target after the ledger's write.
 
 **Test.** `PublicationOrConfirmationCancelsAPendingDeletion`. It fails with the fix disabled (seen).
+
+## A second window
+
+The same script failed once more, on a busy machine with the code of 0.6.0, and one result was lost with the next disk.
+
+**Cause.** The audit took the file's age from its earlier listing. So a copy that was published before the deletion's registration, and listed after the audit's read of the ledger, still counted as old.
+The mover's verification then made the host restore the file, but `drain` had already returned. That order is by reading; the daemons' logs were not kept.
+
+**Fix.** The audits of results and of images read the age after the registration, as that of the job history did.
+
+**Test.** `AuditKeepsACopyThatHasArrivedSinceItsListing` stops the audit with a file lease, and fails without the fix. The images' audit has no such test.
+
+**Open.** A reviewer (a model) read these further orders. None has been run.
+
+| Order | Fix to try |
+|---|---|
+| An audit that a move of an image requests has no minimum age. It can still run from an earlier move, or follow a write to etcd that timed out and then commits | Confirm the target after the record's write, and give the target of a failed move the usual age |
+| Over 120 s, or 40 s for the history, pass between a copy and its listing | Confirm the copy again just before the listing |
+| `drain` returns once the ledger lacks its host, and does not learn that the mover's verification has failed | Let `drain` verify the copies that it has moved |

@@ -13,3 +13,7 @@ Found by a tester (a model) of clients.
 **Limit.** By reading, a reader that forks first still waits forever for a writer that has neither, as with a resident parent.
 
 **Test.** `test_merged_file_can_be_the_fifo_of_another_job`.
+
+A reviewer (a model) found that the search split each argument at every `=`, and so missed a FIFO with one in its path. The FIFO of the test now has such a name; that case was seen to hang only in the reviewer's script.
+
+Another reviewer showed that a comparison of the FIFO's last component alone released the host for any queued job with such an argument, and both jobs hung (`fifo_name_releases_fork_for_unrelated_job`). The whole path is now compared. Only that script checks it.

@@ -17,3 +17,5 @@ And an unrelated job made a running one fail, by its queue timeout or because it
 **Limits.** A reader still fails if it has released its fork and its attached resident parent ends. A writer on another host, as behind `ssh`, is not found.
 
 **Test.** `test_piped_job_gives_its_host_to_a_later_writer`, `test_piped_job_keeps_its_host_beside_an_unrelated_job`.
+
+A reviewer (a model) showed that two jobs whose output a filter splits into the FIFOs of a paired job still hung (`filter_with_fifo_deadlocks_piped_job`). The search now follows such filters. Only that script checks it.

@@ -1,4 +1,8 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
 
 #include "admin/host_listing.h"
 #include "admin/testing/admin_fixture.h"
@@ -109,6 +113,36 @@ TEST_F(JanitorTest, RepairReplacesAHostThatStaysDownAndTheAuditDeletesItsOldCopy
   StartHost(2);
   ASSERT_OK(AuditDisk(1));
   EXPECT_FALSE(fs::exists(GetReplicaPath(1, original)));
+}
+
+TEST_F(JanitorTest, AuditKeepsACopyThatHasArrivedSinceItsListing) {
+  CreateFork(MakeTestRecord("f", 2));
+  const proto::ResultRecord original = CommitResult();
+  const proto::MemberRecord original_clone = ReadFork().members[1];
+  StopHost(1);
+  ReplicaRepair repair(context_);
+  ASSERT_OK(repair.RunPass(start_, {}));
+  ASSERT_OK(repair.RunPass(start_ + ReplicaRepair::kDownTimeout, {}));
+  StartHost(1);
+
+  // A lease on a listed replica stops the audit between its listing and its deletions.
+  const fs::path surplus_path = GetReplicaPath(1, original);
+  const fs::path listed_path =
+      surplus_path.parent_path() / GetReplicaFileName(2, original.digest());
+  fs::copy_file(surplus_path, listed_path);
+  GetValue(store_.WriteMember("f", 2, original_clone, 0, 0, GetTestDeadline()));
+  AgeFiles(1);
+  UniqueFd lease(open(listed_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(fcntl(lease.Get(), F_SETSIG, SIGURG), 0);
+  ASSERT_EQ(fcntl(lease.Get(), F_SETLEASE, F_WRLCK), 0);
+  auto audit = std::async(std::launch::async, [this] { return AuditDisk(1); });
+  while (fcntl(lease.Get(), F_GETLEASE) == F_WRLCK) {
+    ASSERT_EQ(audit.wait_for(1ms), std::future_status::timeout);
+  }
+  fs::last_write_time(surplus_path, fs::file_time_type::clock::now());
+  lease.Reset();
+  audit.get().IgnoreError();  // A scrub refuses the listed file, which is a copy.
+  EXPECT_TRUE(fs::exists(surplus_path));
 }
 
 TEST_F(JanitorTest, RepairKeepsTheLedgerWhileBothHostsAreDown) {

@@ -47,7 +47,9 @@ absl::Status ImageAudit::ReconcileCopies(const std::string& image_id, Duration m
     const auto part = std::ranges::find(parts, file.name, GetFileName);
     if (part != parts.end() && HasReplicaOn(part->record(), context_.this_host.name())) continue;
     status.Update(directory.DeleteFileIf(image_id, file.name, [&] {
-      return ReconcileReplica(image_id, file, min_surplus_age, stop_token);
+      DataDirectory::Entry current_file = file;  // A move can have replaced it since the listing.
+      current_file.age = directory.ReadFileAge(image_id, file.name);
+      return ReconcileReplica(image_id, current_file, min_surplus_age, stop_token);
     }));
   }
   return status;

@@ -198,12 +198,14 @@ absl::StatusOr<bool> DiskAudit::CheckSurplusReplica(const UnlistedReplica& repli
     return false;
   }
   const ReplicaClient client = context_.MakeReplicaClient();
-  return ReconcileSurplusReplica(
-      context_.hosts, host_name, DescribeListedResult(client, result, stop_token),
-      /*is_old=*/file.age >= kMinOrphanAge, [&](const std::string& old_name) {
-        return ReplicaPlacement(context_.etcd, client, stop_token)
-            .ReplaceHost(result, old_name, host_name);
-      });
+  // Since the directory's listing, a move can have replaced the file, and not yet have listed it.
+  const bool is_old = directory_.ReadFileAge(fork_id, file.name) >= kMinOrphanAge;
+  return ReconcileSurplusReplica(context_.hosts, host_name,
+                                 DescribeListedResult(client, result, stop_token), is_old,
+                                 [&](const std::string& old_name) {
+                                   return ReplicaPlacement(context_.etcd, client, stop_token)
+                                       .ReplaceHost(result, old_name, host_name);
+                                 });
 }
 
 absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_verify,

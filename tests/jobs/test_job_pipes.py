@@ -16,12 +16,12 @@ def test_merged_file_can_be_the_fifo_of_another_job(
     pool = create_pool(2, settings={"max_clone_count": 1})
     text = "".join(f"@read{index}\n{'N' * 1000}\n+\n{'I' * 1000}\n" for index in range(4000))
     (tmp_path / "reads.fq").write_text(text)
-    os.mkfifo(tmp_path / "unaligned.fq")
-    aligner = [*get_aligner_command("bowtie2", index_directory), "--un", "unaligned.fq"]
+    os.mkfifo(tmp_path / "lane=1.fq")
+    aligner = [*get_aligner_command("bowtie2", index_directory), "--un", "lane=1.fq"]
     arguments = {
         "writer": ["--input=reads.fq", "--output=output.sam", "--", *aligner],
         # Until the split check of sed has run, this job takes only a sample from its FIFO.
-        "reader": ["--input=unaligned.fq", "--output=copy.fq", "--", "sed", "-n", "p", "{}"],
+        "reader": ["--input=lane=1.fq", "--output=copy.fq", "--", "sed", "-n", "p", "{}"],
     }
 
     def start_job(name):

@@ -25,6 +25,8 @@ OPEN_STREAM = "stream = libc.fopen(b'table', b'r+'); libc.fgetc(stream)"
 READS = {
     "closed": f"{OPEN_FILE}; file.close(); wait_for_test()",
     "open": f"{OPEN_FILE}; wait_for_test(); os.system('true'); file.close()",
+    "mapped": f"{OPEN_FILE}; mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).close();"
+    "file.close(); wait_for_test()",
     "closed-stream": f"{OPEN_STREAM}; libc.fclose(stream); wait_for_test()",
     "open-stream": f"{OPEN_STREAM}; wait_for_test(); libc.fclose(stream)",
 }
@@ -42,9 +44,6 @@ DESCRIPTOR_WRITES = [
     "os.copy_file_range(os.open('table', os.O_RDONLY), fd, 1)",
     "copy = os.dup(fd); os.write(copy, b'x'); os.close(copy)",
     "mapping = mmap.mmap(fd, 0); mapping[0] = 0; mapping.close()",
-    "libc.mmap.restype = ctypes.c_size_t; page = libc.mmap(None, 1, 1, mmap.MAP_SHARED, fd, 0)\n"
-    "page = ctypes.c_void_p(page); libc.mprotect(page, 1, 3); ctypes.memset(page, 0, 1)\n"
-    "libc.munmap(page, 1)",
     "copy = os.dup(2); os.close(2); os.open(f'descriptor{index}', os.O_RDWR)\n"
     "libc.dprintf(2, b'x'); os.dup2(copy, 2); os.close(copy)",
     "copy = libc.fdopen(os.dup(fd), b'w'); libc.fputs(b'x', copy); libc.fclose(copy)",

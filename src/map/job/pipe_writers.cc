@@ -36,7 +36,15 @@ bool WritesToPipes(pid_t pid, const PipeNames& pipes) {
 
 bool NamesFifo(pid_t pid, const PipeNames& pipes) {
   const std::string arguments = ReadProcFile(pid, "cmdline").value_or("");
-  for (const absl::string_view word : absl::StrSplit(arguments, absl::ByAnyChar({"=\0", 2}))) {
+  std::vector<absl::string_view> words;
+  for (const absl::string_view argument : absl::StrSplit(arguments, absl::ByChar('\0'))) {
+    words.push_back(argument);
+    const size_t separator_index = argument.find('=');  // As in --option=PATH.
+    if (separator_index != absl::string_view::npos) {
+      words.push_back(argument.substr(separator_index + 1));
+    }
+  }
+  for (const absl::string_view word : words) {
     const std::filesystem::path path =
         std::filesystem::path(GetProcPath(pid, "cwd")) / std::string(word);
     // The comparison of the names spares the file systems of all other arguments.

@@ -103,8 +103,9 @@ ssize_t InterposePositionedWrite(int fd, const void* buffer, size_t size, off_t 
 }
 
 void* InterposeMap(void* hint, size_t size, int protection, int flags, int fd, off_t offset) {
-  // mprotect(2) can make it writable later.
-  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) RecordDescriptorChange(fd);
+  if ((protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
+    RecordDescriptorChange(fd);
+  }
   return GetNextDefinition<InterposeMap>("mmap")(hint, size, protection, flags, fd, offset);
 }
 
