@@ -14,6 +14,7 @@
 #include "cluster/host/image_fetch.h"
 #include "cluster/host/standby_probe.h"
 #include "cluster/resources/host_cgroups.h"
+#include "cluster/resources/usage_sampling.h"
 #include "metrics/metrics.h"
 #include "protocol/task_files.h"
 #include "store/fork_store.h"
@@ -24,9 +25,6 @@ namespace {
 constexpr int kStdoutPipeBytes = 1 << 20;
 constexpr Duration kTaskRestoreTimeout = 120s;
 constexpr int kMaxRestoreTries = 20;
-constexpr Duration kMinSampleInterval = 200ms;
-constexpr Duration kMaxSampleInterval = 2s;
-constexpr int kSampleCostRatio = 100;  // Between those intervals, sampling takes 1% of a core.
 
 // Opening /dev/stdout or /dev/fd/N checks the permissions of the pipe itself.
 absl::Status SetPipeOwner(int fd, uid_t uid) {
@@ -236,16 +234,6 @@ proto::ResourceUsage CloneAttempt::MeasureUsage() {
   return usage_;
 }
 
-void CloneAttempt::SampleUsageUntilExit() {
-  Duration interval = kMinSampleInterval;
-  while (!process_->PollForExit(Clock::now() + interval)) {
-    const TimePoint start_time = Clock::now();
-    MeasureUsage();
-    interval = std::clamp((Clock::now() - start_time) * kSampleCostRatio, kMinSampleInterval,
-                          kMaxSampleInterval);
-  }
-}
-
 AttemptOutcome CloneAttempt::WaitForOutcome() {
   // Output streams to its replicas while the clone runs, and enters the ledger only after the exit.
   std::future<absl::StatusOr<proto::ResultRecord>> stored_output;
@@ -260,7 +248,9 @@ AttemptOutcome CloneAttempt::WaitForOutcome() {
     });
   }
 
-  SampleUsageUntilExit();
+  SampleUntilExit(
+      [this](Duration interval) { return process_->PollForExit(Clock::now() + interval); },
+      [this] { MeasureUsage(); });
   std::string reason = GetFailureReason(process_->WaitForExit());
   if (const bool is_task_crash = RunExitHandler(process_->ExplainFailure(reason));
       !reason.empty()) {

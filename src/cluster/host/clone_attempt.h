@@ -97,7 +97,6 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   ProcessUsage MeasureProcesses();
   absl::StatusOr<std::shared_ptr<TaskProcess>> RestoreTaskProcess(int stdout_fd,
                                                                   uint32_t file_flags);
-  void SampleUsageUntilExit();
   AttemptOutcome WaitForOutcome();
   std::string KeepWrittenFiles(AttemptOutcome& outcome);
   bool RunExitHandler(const std::string& failure_reason);

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "system/thread_cpu_time.h"
+
 namespace flockfork {
 namespace {
 
@@ -9,12 +11,6 @@ constexpr Duration kMaxDelay = 250ms;  // A call must not seem to hang.
 // A long call, such as a commit, has used its time gradually, and must not stall later faults.
 constexpr Duration kMaxCharge = 20ms;
 constexpr Duration kMinCharge = 1ms;  // Of a session.
-
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
 
 }  // namespace
 

@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "memory/userfaultfd_requests.h"
+#include "system/thread_cpu_time.h"
 
 namespace flockfork {
 namespace {
@@ -220,9 +221,7 @@ void FaultHandler::ThrottleThread(const std::stop_token& stop_token) {
   lock.Release();
   // A wait must not use up the time for which MoveThrottle may stop a thread.
   while (throttle && move_throttle_.IsIdle() && !stop_token.stop_requested()) {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    const Duration cpu_time = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    const Duration cpu_time = GetThreadCpuTime();
     const Duration delay = throttle(cpu_time - std::exchange(reported_cpu_time_, cpu_time));
     if (delay <= 0s) return;
     std::this_thread::sleep_for(std::min(delay + 1ms, kThrottleCheckInterval));
