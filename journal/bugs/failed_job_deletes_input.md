@@ -11,9 +11,19 @@ Found by a tester (a model) of the clients.
 The first version also deferred the exit beside a child that had the standard output. A reviewer (a model) showed that the wait for that child then ignored signals, and its late output was missed.
 A search among its children then missed orphans. Such a program now counts as having a wrapper (`test_program_that_deletes_a_file_keeps_the_late_output_of_its_child`).
 
-**Still open.** The commit must follow the wrapper, which can add output or fail the job. So a wrapper that deletes the input loses it if a later step of that script fails, if the job is killed,
-or if the last part in S3, the index or the commit fails. Holding the input open does not help, because Linux links no file without a name. Publishing first would give a failed job an output.
+**A failure after the wrapper's deletion.** The commit must follow the wrapper, which can add output or fail the job. So a later step of the script, a `kill`, the last part in S3, the index or the commit
+could still fail a job whose input was gone. `map` now copies such an input back from the descriptor that it has held since the start. The cleanup process has a duplicate of it, for SIGKILL.
 
-**Cost.** With a wrapper, the last part is written twice.
+| Rejected | Why |
+|---|---|
+| Linking the descriptor | Linux links no file without a name |
+| A hard link before the wrapper continues | It moves the change time, which fails other jobs that read the file. `gzip` refuses a file with two links, and `rm -r` deletes both |
+| Publishing first | A failed job would have an output |
+| Restoring what was deleted before the wrapper continued | A user who deletes a directory and then kills its job would get the reads back |
 
-**Test.** `test_input_is_deleted_only_if_the_output_fits`, and the known issue `failed_wrapper_loses_input_and_output`.
+**Still open** (`failed_wrapper_loses_overwritten_input`). No descriptor keeps bytes that the script overwrites or truncates, an object in S3, or a file that another client of a file server deletes. None outlives its host, or a SIGKILL of
+the cleanup process too. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
+
+**Cost.** With a wrapper, the last part is written twice. Such a failed job exits only after the copy.
+
+**Test.** `test_input_is_deleted_only_if_the_output_fits`, `test_failed_job_restores_the_input_that_its_wrapper_has_deleted` and `test_deleted_input_is_restored_in_tmpdir_if_its_disk_is_full`.

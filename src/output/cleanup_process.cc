@@ -8,19 +8,27 @@
 #include <csignal>
 #include <functional>
 #include <map>
+#include <thread>
 
+#include "base/descriptor_limit.h"
 #include "base/file_io.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
 #include "base/text_file.h"
+#include "base/time.h"
 #include "output/file_identity.h"
 
 namespace flockfork {
 namespace {
 
+// The command's exit kills its program only as it closes further descriptors.
+constexpr Duration kProgramExitDelay = 100ms;
+
 struct Request {
   CleanupFunction function = nullptr;     // Its argument is in an attached file.
   std::pair<uint64_t, int64_t> identity;  // From ReadFileIdentity, if `key` is a path.
+  DescriptorFunction descriptor_function = nullptr;
+  ContentVersion version;
   std::array<char, PATH_MAX + 1> key{};
 };
 
@@ -38,7 +46,9 @@ void ServeRequests(int fd) {
   prctl(PR_SET_NAME, "ff-map-cleanup");
   dup2(fd, STDIN_FILENO);
   close_range(STDOUT_FILENO, UINT32_MAX, /*flags=*/0);
+  RaiseDescriptorLimit();
   std::map<std::string, std::function<void()>> actions;
+  std::map<std::string, std::function<void()>> descriptor_actions;
   Request request;
   for (UniqueFd file; ReceiveAll(STDIN_FILENO, &request, sizeof request, &file) == 0;
        file.Reset()) {
@@ -46,13 +56,22 @@ void ServeRequests(int fd) {
     if (request.function != nullptr) {
       actions[key] =
           std::bind_front(request.function, ReadToEnd(file.Get(), key, SSIZE_MAX).value_or(""));
+    } else if (request.descriptor_function != nullptr) {
+      descriptor_actions[key] = [key, function = request.descriptor_function,
+                                 version = request.version,
+                                 owner = std::make_shared<UniqueFd>(file.Release())] {
+        function(key, owner->Get(), version);
+      };
     } else if (request.identity.first != 0) {
       actions[key] = std::bind_front(RemoveEntry, key, request.identity);
     } else {
       actions.erase(key);
+      descriptor_actions.erase(key);
     }
   }
   for (const auto& [key, action] : actions) action();
+  if (!descriptor_actions.empty()) std::this_thread::sleep_for(kProgramExitDelay);
+  for (const auto& [key, action] : descriptor_actions) action();
 }
 
 void SendRequest(Request request, const std::string& key, int attached_fd = -1) {
@@ -86,6 +105,11 @@ void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
   if (WriteFullyAt(file.Get(), 0, std::as_bytes(std::span(argument))).ok()) {
     SendRequest({.function = function}, key, file.Get());
   }
+}
+
+void ScheduleDescriptorCall(DescriptorFunction function, const std::string& path, int fd,
+                            ContentVersion version) {
+  SendRequest({.descriptor_function = function, .version = version}, path, fd);
 }
 
 void CancelCleanup(const std::string& key) { SendRequest({}, key); }

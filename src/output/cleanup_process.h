@@ -2,8 +2,10 @@
 // by SIGKILL. All functions but StartCleanupProcess are thread-safe, and do nothing without it.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
+#include <utility>
 
 namespace flockfork {
 
@@ -18,7 +20,14 @@ using CleanupFunction = void (*)(const std::string& argument);
 void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
                          const std::string& argument);
 
-// `key` is a path of ScheduleCleanup, or a key of ScheduleCleanupCall.
+// Has `function` called with the other arguments, after all other actions have freed their space.
+// The cleanup process keeps a duplicate of `fd` until then.
+using ContentVersion = std::pair<uint64_t, int64_t>;
+using DescriptorFunction = void (*)(const std::string& path, int fd, ContentVersion version);
+void ScheduleDescriptorCall(DescriptorFunction function, const std::string& path, int fd,
+                            ContentVersion version);
+
+// `key` is a path of ScheduleCleanup or ScheduleDescriptorCall, or a key of ScheduleCleanupCall.
 void CancelCleanup(const std::string& key);
 
 }  // namespace flockfork

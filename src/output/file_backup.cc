@@ -24,7 +24,6 @@ bool LinkOrMoveFile(const std::filesystem::path& path, const std::filesystem::pa
 // The copy has the file's times. Only its owner can read it, unless `metadata_path` exists.
 absl::Status CopyFile(const std::filesystem::path& path, const std::filesystem::path& copy_path,
                       const std::filesystem::path& metadata_path = {}) {
-  constexpr size_t kChunkBytes = size_t{1} << 30;
   const UniqueFd source(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat file {};
   if (!source.IsValid() || fstat(source.Get(), &file) != 0) {
@@ -34,11 +33,8 @@ absl::Status CopyFile(const std::filesystem::path& path, const std::filesystem::
       open(copy_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!target.IsValid()) return MakeErrnoError("cannot create %s", copy_path.native());
   absl::Status status = CheckSpoolSpace(target.Get(), file.st_size);
-  for (ssize_t byte_count = 1; status.ok() && byte_count != 0;) {
-    byte_count = TEMP_FAILURE_RETRY(sendfile(target.Get(), source.Get(), nullptr, kChunkBytes));
-    if (byte_count < 0 || (byte_count == 0 && fsync(target.Get()) != 0)) {
-      status = MakeErrnoError("cannot write %s", copy_path.native());
-    }
+  if (status.ok() && !CopyContent(source.Get(), target.Get())) {
+    status = MakeErrnoError("cannot write %s", copy_path.native());
   }
   if (!metadata_path.empty()) CopyMetadata(metadata_path, target.Get()).IgnoreError();
   futimens(target.Get(), std::array{file.st_atim, file.st_mtim}.data());
@@ -78,6 +74,15 @@ absl::Status MoveBackupToStaleName(const std::filesystem::path& backup_path,
 }
 
 }  // namespace
+
+bool CopyContent(int source_fd, int target_fd) {
+  constexpr size_t kChunkBytes = size_t{1} << 30;
+  for (off_t offset = 0;;) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(sendfile(target_fd, source_fd, &offset, kChunkBytes));
+    if (byte_count <= 0) return byte_count == 0 && fsync(target_fd) == 0;
+  }
+}
 
 absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,
                           const std::function<void(const std::filesystem::path&)>& record_path) {

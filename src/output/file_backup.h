@@ -9,6 +9,9 @@
 
 namespace flockfork {
 
+// Durably copies all of `source_fd`, whose offset stays. Sets errno on failure.
+bool CopyContent(int source_fd, int target_fd);
+
 // Keeps the file at `path` under a hidden name in `directory`, or in TMPDIR if that is empty. If
 // there is no space for a copy, it keeps it beside `path`. Passes each name to `record_path` first.
 absl::Status CreateBackup(const std::filesystem::path& path, const std::filesystem::path& directory,

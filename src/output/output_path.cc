@@ -139,6 +139,13 @@ std::vector<std::string> ListIndexPaths(const std::filesystem::path& path) {
   return index_paths;
 }
 
+bool CopyPermissions(int source_fd, mode_t mode, int target_fd) {
+  fremovexattr(target_fd, "system.posix_acl_access");  // Inherited from the directory.
+  // Without the ACL, the mode could grant too much. But chmod(2) can reset an NFSv4 ACL.
+  return CopyExtendedAttributes(source_fd, target_fd) &&
+         fchmod(target_fd, mode & ACCESSPERMS) == 0 && CopyExtendedAttributes(source_fd, target_fd);
+}
+
 absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd) {
   const auto make_refusal = [&path](const char* cause) {
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -156,11 +163,7 @@ absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd) {
   if (fchown(target_fd, status.stx_uid, status.stx_gid) != 0) {
     return make_refusal("this user cannot give a new file its owner and group");
   }
-  fremovexattr(target_fd, "system.posix_acl_access");  // Inherited from the directory.
-  // Without the ACL, the mode could grant too much. But chmod(2) can reset an NFSv4 ACL.
-  if (!CopyExtendedAttributes(fd.Get(), target_fd) ||
-      fchmod(target_fd, status.stx_mode & ACCESSPERMS) != 0 ||
-      !CopyExtendedAttributes(fd.Get(), target_fd)) {
+  if (!CopyPermissions(fd.Get(), status.stx_mode, target_fd)) {
     return make_refusal("its mode or extended attributes cannot be copied");
   }
   return status.stx_nlink > 1 ? make_refusal("it has further hard links") : absl::OkStatus();

@@ -32,6 +32,9 @@ bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& 
 // Returns the paths at which htslib or htsjdk would look for an index of `path`.
 std::vector<std::string> ListIndexPaths(const std::filesystem::path& path);
 
+// Gives `target_fd` the extended attributes of `source_fd`, and its `mode`.
+bool CopyPermissions(int source_fd, mode_t mode, int target_fd);
+
 // Gives `target_fd` the owner, mode and extended attributes of the existing file `path`. Fails if
 // `path` is not writable, or if a rename over it would change more than its contents.
 absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd);

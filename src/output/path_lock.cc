@@ -109,6 +109,17 @@ absl::StatusOr<std::string> RenameToStaleName(const std::string& path) {
   }
 }
 
+absl::StatusOr<std::string> RenameToUnusedName(const std::string& old_path,
+                                               const std::filesystem::path& path, bool is_stale) {
+  for (int number = is_stale ? 1 : 0;; ++number) {
+    std::string new_path = path.native() + (number == 0 ? "" : FormatStaleSuffix(number));
+    if (RenameExclusively(old_path, new_path) && SynchronizeDirectory(path.parent_path())) {
+      return new_path;
+    }
+    if (errno != EEXIST) return MakeErrnoError("cannot save %s", new_path);
+  }
+}
+
 absl::Status RenameKeepingEarlierFile(const PendingRename& rename, uint64_t inode,
                                       const std::filesystem::path& transit_directory) {
   for (int attempt = 0; attempt < kMaxRenameAttempts; ++attempt) {

@@ -17,6 +17,11 @@ absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path);
 // the suffix that it has added.
 absl::StatusOr<std::string> RenameToStaleName(const std::string& path);
 
+// Durably renames `old_path` to the first unused one of PATH, PATH.stale, PATH.stale.2, and so on,
+// which it returns. `is_stale` excludes PATH.
+absl::StatusOr<std::string> RenameToUnusedName(const std::string& old_path,
+                                               const std::filesystem::path& path, bool is_stale);
+
 // Durably does `rename`, whose file has `inode`. A file that is or appears at its path becomes
 // NAME.stale[.N], which it says on standard error. That file passes through `transit_directory`,
 // which is deleted at the end. So the call can be repeated, also concurrently, and then moves no

@@ -60,6 +60,12 @@ absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std
   return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });
 }
 
+int JobStorage::GetInputDescriptor(const std::string& name) {
+  const absl::MutexLock lock(&mutex_);
+  const auto entry = inputs_.find(name);
+  return entry == inputs_.end() ? -1 : entry->second.fd.Get();
+}
+
 bool JobStorage::HasInputWithoutLocation() {
   const absl::MutexLock lock(&mutex_);
   return std::ranges::any_of(inputs_, [](const auto& entry) { return !entry.second.location; });

@@ -47,6 +47,8 @@ class JobStorage {
                                                   const std::string* earlier_version);
   // Fails if `fd` is not the file that ResolveInput has opened for the lane `path`.
   absl::Status CheckInputDescriptor(const std::string& path, int fd);
+  // Returns the descriptor of that file, or -1 if the lane `name` has none.
+  int GetInputDescriptor(const std::string& name);
   // Returns whether ResolveInput has returned nothing for any lane.
   bool HasInputWithoutLocation();
 

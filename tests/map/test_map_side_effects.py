@@ -1,5 +1,6 @@
 """`flockfork map` and what a program leaves behind: processes, log files and shared memory."""
 
+import os
 import sys
 
 import pytest
@@ -245,3 +246,63 @@ os.unlink("scratch")"""
     arguments = "map --clones=1 --allow-split-dependence --input=reads.fa --output=out --".split()
     shared_pool.run_command(*arguments, sys.executable, "-c", script, "{}", cwd=tmp_path)
     assert (tmp_path / "out").read_text() == "11\nlate\n"
+
+
+def run_deleting_wrapper(pool, directory, statement, setup="", input_option="input/reads.fa"):
+    """Runs a job whose wrapper ends with `statement`, after the shell commands `setup`."""
+    (directory / "input").mkdir()
+    (directory / "temporary").mkdir()
+    (directory / "input/reads.fa").write_text(">read\nACGT\n")
+    (directory / "input/reads.fa").chmod(0o640)
+    os.utime(directory / "input/reads.fa", (1000, 1000))
+    script = f'export TMPDIR=$PWD/temporary; {setup}\n"$@" <input/reads.fa'
+    arguments = f"map --clones=1 --allow-split-dependence --input={input_option} --output=out --"
+    program = ["sh", "-ec", f'cat "$1"; {statement}', "sh", "{}"]
+    wrapper = ["unshare", "--mount", "sh", "-ec", script, "sh", pool.flockfork_path]
+    return MapJob(directory, [], ()).run_wrapper(pool, *wrapper, *arguments.split(), *program)
+
+
+@pytest.mark.parametrize(
+    ("statement", "input_option", "restored_name"),
+    [
+        ("rm input/reads.fa; false", "input/reads.fa", "reads.fa"),
+        ("rm input/reads.fa; false", "-", "reads.fa"),
+        ("rm -r input; kill $PPID; sleep 600", "input/reads.fa", "reads.fa"),
+        ("rm input/reads.fa; kill -KILL $PPID; sleep 600", "input/reads.fa", "reads.fa"),
+        ("rm input/reads.fa; mkdir out", "input/reads.fa", "reads.fa"),
+        ("echo >new; mv new input/reads.fa; false", "input/reads.fa", "reads.fa.stale"),
+    ],
+    ids=["failure", "stdin", "sigterm", "sigkill", "commit", "replacement"],
+)
+def test_failed_job_restores_the_input_that_its_wrapper_has_deleted(
+    shared_pool, tmp_path, statement, input_option, restored_name
+):
+    result = run_deleting_wrapper(shared_pool, tmp_path, statement, input_option=input_option)
+    assert result.returncode != 0 and not (tmp_path / "out").is_file(), result.stderr
+    path = tmp_path / "input" / restored_name
+    if "-KILL" in statement:
+        wait_until(path.exists)
+    assert path.read_text() == ">read\nACGT\n"
+    assert (path.stat().st_mode & 0o777, path.stat().st_mtime) == (0o640, 1000)
+    assert set(os.listdir(tmp_path / "input")) == {"reads.fa", restored_name}
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_names"),
+    [("mv input/reads.fa input/done; false", ["done"]), ("shred -u input/reads.fa; false", [])],
+    ids=["renamed", "overwritten"],
+)
+def test_failed_job_restores_no_renamed_or_overwritten_input(
+    shared_pool, tmp_path, statement, expected_names
+):
+    result = run_deleting_wrapper(shared_pool, tmp_path, statement)
+    assert "after the clones had finished" in result.stderr
+    assert os.listdir(tmp_path / "input") == expected_names
+
+
+def test_deleted_input_is_restored_in_tmpdir_if_its_disk_is_full(shared_pool, tmp_path):
+    setup = "cp input/reads.fa .; mount -t tmpfs -o size=4k tmpfs input; mv reads.fa input"
+    result = run_deleting_wrapper(shared_pool, tmp_path, "rm input/reads.fa; false", setup)
+    [path] = tmp_path.glob("temporary/*/reads.fa")
+    assert path.read_text() == ">read\nACGT\n"
+    assert f"is restored as {path}" in result.stderr

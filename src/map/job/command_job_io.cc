@@ -246,6 +246,10 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
 }
 
 absl::Status CommandJobIo::CompleteOutput() {
+  // The tasks' deletions also precede the commit if the program has a background process.
+  if (!program_.is_resident() && (program_.has_wrapper() || !side_effects_.removals.empty())) {
+    input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
+  }
   FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(side_effects_));
   FF_RETURN_IF_ERROR(encoding_.WriteTrailer(std::bind_front(&OutputSink::WriteBytes, output_.get()),
                                             wrapper_output));
@@ -271,6 +275,7 @@ absl::Status CommandJobIo::RenameFiles() {
   output_->StageCollection(collection_path);
   options_.recorder->RecordCommit();
   FF_RETURN_IF_ERROR(output_->CommitOutput());
+  input_guard_.ReleaseFiles();
   queue_.GetStorage().GetLease().DeleteAllFiles();
   return AddContext(parent_->ApplyRemovals(), "the output is published");
 }
@@ -291,6 +296,7 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   if (parent_ == nullptr) return absl::OkStatus();
   parent_->KillProgram();
   queue_.GetStorage().GetLease().DeleteAllFiles();
+  input_guard_.RestoreFiles();
   return absl::OkStatus();
 }
 

@@ -7,6 +7,7 @@
 #include "map/checks/read_file_versions.h"
 #include "map/checks/split_check.h"
 #include "map/collection/collection_directory.h"
+#include "map/job/input_guard.h"
 #include "map/job/job_input.h"
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
@@ -109,6 +110,7 @@ class CommandJobIo final : public JobIo {
   std::shared_ptr<JobParent> parent_;
   proto::ProgramDescription program_;
   JobInput input_{options_, queue_};
+  InputGuard input_guard_;
   PipelineGuard pipeline_guard_{client_, state_};
   SplitCheckResult split_check_;
   absl::Mutex read_file_mutex_;
