@@ -1,14 +1,33 @@
-# Merged rename events hide a removal, or invent one
+# Merged rename events hid a removal, or invented one
 
-Found by a reviewer (a model) of [the watch for deletions](replaced_then_deleted_file_is_absent.md). Both are open.
+Found by a reviewer (a model) of [the watch for deletions](replaced_then_deleted_file_is_absent.md).
 
-**Symptom.** One process renames a served file away and back, replaces it after a hard link, or exchanges it. If the file is then deleted or empty, a clone sees it so, and commits.
-Conversely, a new empty file that is renamed twice can count as a replacement, and fail the attempt.
+**Symptom.** One process renamed a served file away and back, replaced it after a hard link, or exchanged it. If the file was then deleted or empty, a clone saw it so, and committed.
+Conversely, a new empty file that was renamed twice counted as a replacement, and failed the attempt.
 
-**Cause.** `RemovalLog` tells a rename onto a new name from a replacement by the `FAN_ATTRIB` between `FAN_MOVED_TO` and `FAN_MOVE_SELF`. The kernel merges the events of one thread and inode, and an exchange has no such event.
+**Cause.** `RemovalLog` judged a name by its first event. The kernel merges the unread events of one thread, name and inode, which lost the order of `FAN_MOVED_FROM` and `FAN_MOVED_TO`, and the `FAN_ATTRIB`
+that shows a replaced inode. An exchange has no such event.
 
-**What was tried.** An earlier version took every rename's target for a replacement. It was right in these cases, but failed clones beside any output that is published by a rename, as those of rsync and Snakemake are.
+**Fix.** A name was there at the fork if it loses an inode that it has not got since, and that is not newer than the fork.
 
-**Left to try.** Reading the directory's listing at the fork, or the birth time of the inode that a merged event names, could decide more cases.
+| Case | Decided by |
+|---|---|
+| Away and back | `FAN_RENAME`, which merges only with an identical rename |
+| An exchange | Its second rename takes away an inode that never arrived |
+| A replacement after a hard link | A thread that has linked to an old inode may have replaced it, until the queue has been empty |
+| A deletion and a link to the same inode | A merged event of an old inode counts as a deletion |
+| Two renames before a deletion | The deleted inode is new |
 
-**Tests.** The known issues `merged_rename_events_hide_removal` and `twice_renamed_new_file_fails_directory_scan`.
+An earlier version took every rename's target for a replacement. It failed clones beside any output that is published by a rename, as those of rsync and Snakemake are.
+
+**Test.** `test_merged_events_of_one_thread_hide_no_removal` and `test_merged_events_of_new_files_fail_no_directory_scan`, seen to fail on the old code. In 3,000 directories with up to 14 random renames, exchanges,
+links, creations and deletions each, the old code lost a name in 488, and the new code in none.
+
+**Cost.** Up to 9 MB for the inodes. A new name counts as removed if a thread links to an old file and, within about 50 ms, deletes that link or renames another file to the name. That fails only a lookup of the name while it is empty or deleted.
+
+**Open,** because two sequences give the same events:
+
+| Sequence | Has the events of | Result |
+|---|---|---|
+| Delete or rename another hard link of a file, and at once replace the file | The deletion of any old file before the publication of an output | Is missed: `deleted_hard_link_hides_replacement.sh` |
+| Link to an old file and at once rename a new one, or rename a new file twice and then delete an old one | The replacement of a file with two links | Counts as one: `ambiguous_rename_fails_directory_scan.sh` |

@@ -16,4 +16,4 @@ The first version took each rename's target for an earlier name. A reviewer (a m
 
 **Cost.** Each change of attributes on the host is an event too.
 
-By reading, `RENAME_EXCHANGE` is missed for its second name, and so is a replacement whose thread has changed that inode's link count within the last 50 ms. The files there still fail when they are opened.
+The kernel's merging of events needed [a second fix](merged_rename_events_hide_removal.md).

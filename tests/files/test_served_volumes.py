@@ -368,6 +368,53 @@ def test_file_that_one_process_removes_twice_is_not_absent(view, change):
         assert CHANGE_MESSAGE in fork.evaluate("path.exists()")["failure"]
 
 
+RENAME_SETUP = """from os import link, rename, unlink
+def exchange(source, destination):
+    assert ctypes.CDLL(None).renameat2(-100, source.encode(), -100, destination.encode(), 2) == 0"""
+
+
+@pytest.mark.parametrize(
+    "change, script",
+    [
+        ("exchange('empty', 'input')", ":"),
+        ("exchange('empty', 'input'), unlink('input')", ":"),
+        ("rename('input', 'claimed'), rename('claimed', 'input')", "rm input"),
+        ("link('input', 'backup'), rename('empty', 'input')", ":"),
+        ("link('input', 'backup'), rename('empty', 'input'), unlink('backup')", "rm input"),
+        ("link('input', 'backup'), unlink('input'), link('backup', 'input')", "rm input"),
+        ("rename('empty', 'ready'), rename('ready', 'input')", ":"),
+    ],
+)
+def test_merged_events_of_one_thread_hide_no_removal(view, change, script):
+    view.run_script("mkdir job; echo text >job/input")
+    with view.start_fork(setup=RENAME_SETUP) as fork:
+        view.run_script("touch job/empty")
+        assert set(fork.evaluate(f"os.chdir('job'), {change}", member_id=0)) == {None}
+        view.run_script(f"cd job; {script}")
+        result = fork.evaluate("os.path.getsize('job/input')")
+    assert result == 5 or CHANGE_MESSAGE in str(result), result
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "rename('part', 'ready'), rename('ready', 'done'), unlink('log')",
+        "rename('part', 'ready'), rename('ready', 'done'), unlink('done')",
+        "Path('own').touch(), rename('part', 'ready'), rename('ready', 'done'), unlink('own')",
+        "link('log', 'object'), unlink('log'), rename('part', 'done')",
+        "link('log', 'mutex'), unlink('mutex'), exchange('part', 'log')",
+        "unlink('../old'), rename('part', 'done')",
+    ],
+)
+def test_merged_events_of_new_files_fail_no_directory_scan(view, change):
+    view.run_script("mkdir job; touch old; echo text >job/input")
+    with view.start_fork(setup=RENAME_SETUP) as fork:
+        view.run_script("touch job/part job/log")
+        assert set(fork.evaluate(f"os.chdir('job'), {change}", member_id=0)) == {None}
+        fork.evaluate("os.chdir('job')")
+        fork.assert_clone_equals_parent("{name: os.path.getsize(name) for name in os.listdir()}")
+
+
 @pytest.mark.parametrize("script", ["chmod 700 job", "chmod 711 job/data"])
 def test_directory_that_is_closed_after_its_lookup_hides_no_file(view, script):
     view.run_script("mkdir -p job/data; echo text >job/data/input")

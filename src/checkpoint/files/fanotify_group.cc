@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "base/thread_start.h"
 #include "base/time.h"
@@ -31,6 +32,25 @@ std::string EncodeHandle(const char* file_system_id, const char* bytes) {
   std::memcpy(&handle_bytes, bytes, sizeof handle_bytes);
   return std::string(file_system_id, kFileSystemIdBytes)
       .append(bytes, sizeof(file_handle) + handle_bytes);
+}
+
+void ParseRecords(const char* record, const char* end, FanotifyGroup::Event& event) {
+  for (fanotify_event_info_header header{}; record < end; record += header.len) {
+    std::memcpy(&header, record, sizeof header);
+    const char* const bytes = record + sizeof(fanotify_event_info_fid);
+    std::string handle = EncodeHandle(record + offsetof(fanotify_event_info_fid, fsid), bytes);
+    const char* const name = bytes + handle.size() - kFileSystemIdBytes;
+    if (header.info_type == FAN_EVENT_INFO_TYPE_NEW_DFID_NAME) {
+      event.new_directory_handle = std::move(handle);
+      event.new_name = name;
+    } else if (header.info_type == FAN_EVENT_INFO_TYPE_DFID_NAME ||
+               header.info_type == FAN_EVENT_INFO_TYPE_OLD_DFID_NAME) {
+      event.handle = std::move(handle);
+      event.name = name;
+    } else {
+      (event.handle.empty() ? event.handle : event.target_handle) = std::move(handle);
+    }
+  }
 }
 
 }  // namespace
@@ -89,20 +109,14 @@ void FanotifyGroup::RemoveMarks() const {
 
 void FanotifyGroup::ReadEvents() {
   char buffer[4096];
+  bool starts_batch = true;
   for (ssize_t size_bytes = 0; (size_bytes = read(events_.Get(), buffer, sizeof buffer)) > 0;) {
     fanotify_event_metadata metadata{};
     for (const char* next = buffer; next < buffer + size_bytes; next += metadata.event_len) {
       std::memcpy(&metadata, next, sizeof metadata);
       Event event{.mask = metadata.mask, .pid = metadata.pid};
-      if ((metadata.mask & FAN_Q_OVERFLOW) == 0 && metadata.event_len > sizeof metadata) {
-        const char* const record = next + sizeof metadata;
-        const char* const handle = record + sizeof(fanotify_event_info_fid);
-        event.handle = EncodeHandle(record + offsetof(fanotify_event_info_fid, fsid), handle);
-        if (record[offsetof(fanotify_event_info_header, info_type)] ==
-            FAN_EVENT_INFO_TYPE_DFID_NAME) {
-          event.name = handle + event.handle.size() - kFileSystemIdBytes;
-        }
-      }
+      event.starts_batch = std::exchange(starts_batch, false);
+      ParseRecords(next + sizeof metadata, next + metadata.event_len, event);
       options_.handle_event(event);
     }
   }

@@ -19,7 +19,13 @@ class FanotifyGroup {
     uint64_t mask = 0;
     std::string handle;  // As from GetFileHandle. Empty if events have been lost.
     std::string_view name;
-    pid_t pid = 0;  // A thread's ID with FAN_REPORT_TID.
+    pid_t pid = 0;              // A thread's ID with FAN_REPORT_TID.
+    std::string target_handle;  // Of the inode at `name`, with FAN_REPORT_TARGET_FID.
+    // The destination of FAN_RENAME.
+    std::string new_directory_handle;
+    std::string_view new_name;
+    // The queue has been empty, so the kernel has merged no later event into an earlier one.
+    bool starts_batch = false;
   };
   struct Options {
     unsigned report_flags = 0;  // FAN_REPORT_* bits.

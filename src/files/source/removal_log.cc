@@ -2,10 +2,13 @@
 
 #include <sys/fanotify.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace flockfork {
 namespace {
 
-constexpr uint64_t kEntryMask = FAN_CREATE | FAN_MOVED_TO | FAN_DELETE | FAN_MOVED_FROM;
+constexpr uint64_t kEntryMask = FAN_CREATE | FAN_DELETE | FAN_RENAME;
 constexpr size_t kRemovalBytes = 128;
 constexpr size_t kMaxLostDirectoryCount = size_t{1} << 19;
 // A directory with fewer removed names has twice the limit, so a mass deletion elsewhere spares it.
@@ -20,7 +23,8 @@ uint64_t RemovalLog::AddWatch() { return *starts_.insert(sequence_ + 1); }
 void RemovalLog::RemoveWatch(uint64_t start) {
   starts_.erase(starts_.find(start));
   if (starts_.empty()) {
-    last_sequences_by_name_hash_.clear();
+    arrival_sequences_.clear();
+    birth_sequences_ = {};
     renames_by_tid_.clear();
   } else if (*starts_.begin() <= start) {
     return;  // The oldest watch needs most removals.
@@ -44,15 +48,41 @@ bool RemovalLog::IsNeeded(const Removal& removal) const {
   return start != starts_.end() && removal.IsFirstEventSince(*start);
 }
 
-void RemovalLog::RecordRemoval(Change change, uint64_t mask) {
-  if (!IsNeeded(change.removal)) return;
-  change.removal.is_directory = (mask & FAN_ONDIR) != 0;
+uint64_t RemovalLog::GetBirthSequence(size_t inode_hash) const {
+  for (const auto& table : birth_sequences_) {
+    if (const auto entry = table.find(inode_hash); entry != table.end()) return entry->second;
+  }
+  return 0;
+}
+
+bool RemovalLog::AddInode(size_t inode_hash, uint64_t birth_sequence) {
+  auto& [newer, older] = birth_sequences_;
+  if (newer.size() >= limits_.max_inode_count) older = std::exchange(newer, {});
+  const auto earlier = older.find(inode_hash);
+  const bool is_known = earlier != older.end();
+  return newer.emplace(inode_hash, is_known ? earlier->second : birth_sequence).second && !is_known;
+}
+
+void RemovalLog::RecordArrival(const Change& change, size_t inode_hash) {
+  // The later deletion of a file whose creation is forgotten counts as a removal.
+  if (arrival_sequences_.size() >= limits_.max_changed_name_count) arrival_sequences_.clear();
+  arrival_sequences_[absl::HashOf(change.directory_handle, change.name, inode_hash)] = sequence_;
+}
+
+void RemovalLog::RecordRemoval(const Change& change, size_t inode_hash, uint64_t sequence) {
+  const auto arrival =
+      arrival_sequences_.find(absl::HashOf(change.directory_handle, change.name, inode_hash));
+  const Removal removal{
+      std::max(GetBirthSequence(inode_hash),
+               arrival != arrival_sequences_.end() ? arrival->second : uint64_t{0}),
+      sequence, change.is_directory};
+  if (!IsNeeded(removal)) return;
   const auto directory = removals_by_handle_.find(change.directory_handle);
   const bool is_small =
       directory == removals_by_handle_.end() || directory->second.size() < kSmallNameCount;
   if (removal_bytes_ < limits_.max_removal_bytes * (is_small ? 2 : 1)) {
     removal_bytes_ += kRemovalBytes + change.name.size();
-    removals_by_handle_[change.directory_handle][change.name].push_back(change.removal);
+    removals_by_handle_[change.directory_handle][change.name].push_back(removal);
   } else if (lost_sequences_by_handle_hash_.size() < kMaxLostDirectoryCount) {
     lost_sequences_by_handle_hash_[absl::HashOf(change.directory_handle)] = sequence_;
   } else {
@@ -70,30 +100,64 @@ void RemovalLog::ForgetDirectory(const std::string& handle) {
   }
 }
 
-// A rename reports FAN_MOVED_TO, then FAN_ATTRIB for the link count of an inode that it has
-// replaced, and then FAN_MOVE_SELF. The kernel merges the events of one thread, name and inode.
+// A rename reports FAN_RENAME, then FAN_ATTRIB for the link count of an inode that it has replaced,
+// and then FAN_MOVE_SELF. If that has been merged, FAN_ATTRIB can also be of the thread's next
+// call.
+void RemovalLog::RecordInodeEvent(const FanotifyGroup::Event& event, const Rename* rename) {
+  if ((event.mask & FAN_ATTRIB) != 0) {
+    const size_t inode_hash = absl::HashOf(event.handle);
+    AddInode(inode_hash, /*birth_sequence=*/0);
+    if (rename != nullptr && rename->inode_hash != inode_hash &&
+        rename->destination.is_directory == ((event.mask & FAN_ONDIR) != 0)) {
+      RecordRemoval(rename->destination, inode_hash, rename->sequence);
+    }
+  }
+  if ((event.mask & FAN_DELETE_SELF) != 0) ForgetDirectory(event.handle);
+}
+
+// An exchange reports two renames, of which the second removes the destination's old inode.
+void RemovalLog::RecordRename(const FanotifyGroup::Event& event) {
+  const bool is_directory = (event.mask & FAN_ONDIR) != 0;
+  Rename rename{{event.new_directory_handle, std::string(event.new_name), is_directory},
+                sequence_,
+                absl::HashOf(event.target_handle)};
+  RecordRemoval({event.handle, std::string(event.name), is_directory}, rename.inode_hash,
+                sequence_);
+  RecordArrival(rename.destination, rename.inode_hash);
+  // The FAN_ATTRIB of a replaced inode would have been merged into that of the thread's link to it.
+  const auto linked_inodes = linked_inodes_by_tid_.find(event.pid);
+  if (!is_directory && linked_inodes != linked_inodes_by_tid_.end()) {
+    for (const auto& [birth_sequence, inode_hash] : linked_inodes->second) {
+      if (inode_hash == rename.inode_hash) continue;
+      RecordRemoval(rename.destination, inode_hash, sequence_);
+      break;  // The oldest inode concerns most watches.
+    }
+  }
+  renames_by_tid_.emplace(event.pid, std::move(rename));
+}
+
+// The kernel merges an event into an unread one of the same thread, names and inode.
 void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
   ++sequence_;
   if (event.handle.empty()) lost_sequence_ = sequence_;
+  if (event.starts_batch) linked_inodes_by_tid_.clear();
+  if (starts_.empty()) return;
   const auto rename = renames_by_tid_.extract(event.pid);
   if (event.name.empty() || event.name == ".") {
-    if (!rename.empty() && (event.mask & FAN_MOVE_SELF) == 0) {
-      RecordRemoval(rename.mapped(), event.mask);
-    }
-    if ((event.mask & FAN_DELETE_SELF) != 0) ForgetDirectory(event.handle);
-    return;
+    return RecordInodeEvent(event, rename.empty() ? nullptr : &rename.mapped());
   }
-  if ((event.mask & kEntryMask) == 0 || starts_.empty()) return;
-  // The later deletion of a file whose creation is forgotten counts as a removal.
-  if (last_sequences_by_name_hash_.size() >= limits_.max_changed_name_count) {
-    last_sequences_by_name_hash_.clear();
+  if ((event.mask & kEntryMask) == 0) return;
+  if ((event.mask & FAN_RENAME) != 0) return RecordRename(event);
+  const Change change{event.handle, std::string(event.name), (event.mask & FAN_ONDIR) != 0};
+  const size_t inode_hash = absl::HashOf(event.target_handle);
+  const bool is_creation = (event.mask & FAN_CREATE) != 0;
+  // A link reports FAN_ATTRIB before FAN_CREATE.
+  if (is_creation && !AddInode(inode_hash, sequence_)) {
+    linked_inodes_by_tid_[event.pid].emplace(GetBirthSequence(inode_hash), inode_hash);
   }
-  uint64_t& last_sequence = last_sequences_by_name_hash_[absl::HashOf(event.handle, event.name)];
-  const Removal removal{std::exchange(last_sequence, sequence_), sequence_};
-  if ((event.mask & FAN_CREATE) != 0 || !IsNeeded(removal)) return;
-  Change change{event.handle, std::string(event.name), removal};
-  if ((event.mask & FAN_MOVED_TO) == 0) return RecordRemoval(std::move(change), event.mask);
-  renames_by_tid_.emplace(event.pid, std::move(change));
+  // In a merged event, the deletion can have preceded a link.
+  if ((event.mask & FAN_DELETE) != 0) RecordRemoval(change, inode_hash, sequence_);
+  if (is_creation) RecordArrival(change, inode_hash);
 }
 
 bool RemovalLog::IsIncomplete(uint64_t start, const std::string& directory_handle) const {

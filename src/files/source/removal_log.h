@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 #include <set>
 #include <string>
@@ -23,6 +24,7 @@ class RemovalLog {
   };
   struct Limits {
     size_t max_changed_name_count = 1'800'000;  // Of 17 bytes each, in a table of 2^21 - 1.
+    size_t max_inode_count = 200'000;           // In each of two tables of 2^18 - 1.
     size_t max_removal_bytes = size_t{32} << 20;
   };
   using Names = absl::flat_hash_map<std::string, bool>;  // Each with whether it was a directory.
@@ -45,7 +47,7 @@ class RemovalLog {
                          const std::string& name) const;
 
  private:
-  // Concerns the watches that have started after the name's previous event.
+  // Concerns the watches that have started after the inode has got the name.
   struct Removal {
     uint64_t previous_sequence = 0;
     uint64_t sequence = 0;
@@ -58,20 +60,38 @@ class RemovalLog {
   struct Change {
     std::string directory_handle;
     std::string name;
-    Removal removal;
+    bool is_directory = false;
+  };
+  struct Rename {
+    Change destination;
+    uint64_t sequence = 0;
+    size_t inode_hash = 0;
   };
   using RemovalsByName = absl::flat_hash_map<std::string, std::vector<Removal>>;
 
   bool IsNeeded(const Removal& removal) const;
   bool IsIncomplete(uint64_t start, const std::string& directory_handle) const;
-  void RecordRemoval(Change change, uint64_t mask);
+  // Returns 0 for an inode that is older than all watches, or has been forgotten.
+  uint64_t GetBirthSequence(size_t inode_hash) const;
+  // Returns false if the inode has had an earlier event.
+  bool AddInode(size_t inode_hash, uint64_t birth_sequence);
+  void RecordArrival(const Change& change, size_t inode_hash);
+  // Records that the inode, if it had the name, has lost it at the event `sequence`.
+  void RecordRemoval(const Change& change, size_t inode_hash, uint64_t sequence);
+  void RecordInodeEvent(const FanotifyGroup::Event& event, const Rename* rename);
+  void RecordRename(const FanotifyGroup::Event& event);
   void ForgetDirectory(const std::string& handle);
 
   const Limits limits_;
   uint64_t sequence_ = 0;  // Of the last event.
   std::multiset<uint64_t> starts_;
-  absl::flat_hash_map<size_t, uint64_t> last_sequences_by_name_hash_;
-  absl::flat_hash_map<pid_t, Change> renames_by_tid_;  // Each thread's last event, if a rename.
+  // By the hash of a directory, a name and an inode.
+  absl::flat_hash_map<size_t, uint64_t> arrival_sequences_;
+  // By inode hash. The second table has the older entries.
+  std::array<absl::flat_hash_map<size_t, uint64_t>, 2> birth_sequences_;
+  absl::flat_hash_map<pid_t, Rename> renames_by_tid_;  // Each thread's last event, if a rename.
+  // The birth sequences and hashes of the inodes that each thread has linked in this batch.
+  absl::flat_hash_map<pid_t, std::set<std::pair<uint64_t, size_t>>> linked_inodes_by_tid_;
   absl::flat_hash_map<std::string, RemovalsByName> removals_by_handle_;
   size_t removal_bytes_ = 0;
   // The last removal that has not been stored: in each directory, and in an unknown one.

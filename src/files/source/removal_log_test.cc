@@ -30,6 +30,16 @@ TEST(RemovalLogTest, EachWatchGetsTheNamesOfItsOwnStart) {
   EXPECT_EQ(log.ListRemovedNames(second, "job"), (Names{{"new", false}}));
 }
 
+TEST(RemovalLogTest, HardLinkMakesOnlyTheRenamesOfItsBatchReplacements) {
+  RemovalLog log({.max_inode_count = 1});
+  const uint64_t start = log.AddWatch();
+  log.RecordEvent({FAN_ATTRIB, "linked"});
+  log.RecordEvent({FAN_CREATE, "job", "backup", 0, "linked"});
+  log.RecordEvent({FAN_RENAME, "staging", "first", 0, "first", "job", "input"});
+  log.RecordEvent({FAN_RENAME, "staging", "second", 0, "second", "job", "output", true});
+  EXPECT_EQ(log.ListRemovedNames(start, "job"), (Names{{"input", false}}));
+}
+
 TEST(RemovalLogTest, MassDeletionSparesOtherDirectories) {
   RemovalLog log({.max_removal_bytes = 8192});
   const uint64_t start = log.AddWatch();
