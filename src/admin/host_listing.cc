@@ -45,14 +45,16 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
-// Returns the stored images that get files from `host_name`, and that no parent has any more or has
+// Returns the pinned images that get files from `host_name`, and that no parent has any more or has
 // ever had. Only jobs use them. A detached parent never ends, so `drain` only names it.
 absl::StatusOr<std::set<std::string>> ListUnnamedImages(EtcdClient& etcd,
                                                         const std::string& host_name) {
   FF_ASSIGN_OR_RETURN(const auto images, ImageCatalog(etcd).ListEntries(GetEtcdDeadline()));
   std::set<std::string> image_ids;
   for (const ImageCatalog::Entry& image : images) {
-    if (image.record.origin_host_name() == host_name) image_ids.insert(image.record.image_id());
+    if (image.is_pinned && image.record.origin_host_name() == host_name) {
+      image_ids.insert(image.record.image_id());
+    }
   }
   FF_ASSIGN_OR_RETURN(const auto parents, ParentCatalog(etcd).ListRecords(
                                               /*owner_uid=*/std::nullopt, GetEtcdDeadline()));
@@ -61,24 +63,34 @@ absl::StatusOr<std::set<std::string>> ListUnnamedImages(EtcdClient& etcd,
 }
 
 // An attached job that has run needs its host even while it has no fork, as after the expiry of
-// the host's lease. A job with a stored image reads files from the host that stored it.
+// the host's lease. A job with a stored image reads files from the host that stored it. An image
+// that no job or fork uses yet counts as the job that its submitter is about to create.
 absl::StatusOr<size_t> CountDependentJobs(EtcdClient& etcd, const std::string& host_name,
                                           const std::vector<ForkState>& forks) {
   FF_ASSIGN_OR_RETURN(const auto entries,
                       ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
   FF_ASSIGN_OR_RETURN(const auto image_ids, ListUnnamedImages(etcd, host_name));
   std::set<std::string> fork_ids;
+  std::set<std::string> unused_image_ids = image_ids;
   for (const ForkState& fork : forks) {
+    unused_image_ids.erase(fork.record.stored_image_id());
     if (image_ids.contains(fork.record.stored_image_id())) fork_ids.insert(fork.record.fork_id());
   }
-  return std::ranges::count_if(entries, [&](const etcd::KeyValue& entry) {
-    const auto job = DecodeRecord<proto::JobRecord>(entry);
-    if (!job.ok() || job->has_ending_state()) return false;
-    if (job->summary().is_detached()) return image_ids.contains(job->image_id());
-    const std::string& fork_id = job->summary().fork_id();
+  const auto is_dependent = [&](const proto::JobRecord& job) {
+    if (job.has_ending_state()) return false;
+    if (job.summary().is_detached()) return image_ids.contains(job.image_id());
+    const std::string& fork_id = job.summary().fork_id();
     return fork_ids.contains(fork_id) ||
-           (!fork_id.empty() && job->controller_host_name() == host_name);
-  });
+           (!fork_id.empty() && job.controller_host_name() == host_name);
+  };
+  size_t job_count = 0;
+  for (const etcd::KeyValue& entry : entries) {
+    const auto job = DecodeRecord<proto::JobRecord>(entry);
+    if (!job.ok()) continue;
+    unused_image_ids.erase(job->image_id());
+    if (is_dependent(*job)) ++job_count;
+  }
+  return job_count + unused_image_ids.size();
 }
 
 // Returns the replies of the draining hosts that are up, by host name. One that does not answer can

@@ -77,10 +77,12 @@ class ImageSession {
       return absl::AbortedError(
           "the program has ended or flockforkd has restarted since the capture; try again");
     }
+    proto::StoredImageRecord record = MakeImageRecord(*image, call_.store().command());
+    // A drain of this host either precedes the check below, or finds the record of a job's image.
+    if (call_.name().empty()) record.set_origin_host_name(context_.this_host.name());
+    FF_RETURN_IF_ERROR(pin_.CreateImage(record));
     FF_RETURN_IF_ERROR(
         CheckAcceptsNewParent(context_.forks.GetEtcdClient(), context_.this_host.name()));
-    const proto::StoredImageRecord record = MakeImageRecord(*image, call_.store().command());
-    FF_RETURN_IF_ERROR(pin_.CreateImage(record));
     reply_.set_image_id(record.image_id());
 
     std::stop_source cancellation;

@@ -201,6 +201,28 @@ def test_image_leaves_the_hosts_that_were_drained_during_its_upload(create_pool,
     assert client.list_parents()[0]["replica_count"] == 2
 
 
+def test_drain_waits_for_a_submission_that_stores_its_image(create_pool, tmp_path):
+    pool = create_pool(4)
+    for host_name in ("host2", "host3"):
+        pool.run_command("drain", host_name)
+    pool.set_link("host1", link_mbit=20)
+    (tmp_path / "reads.fa").write_text(">read\nA\n")
+    script = "import os, sys; index = os.urandom(32 << 20); print(open(sys.argv[1]).read(), end='')"
+    submitter = pool.start_command(
+        "map", "--host=host0", "--detach", "--clones=1", "--clone-hosts=host3", "--input=reads.fa",
+        "--output=out.fa", "--", sys.executable, "-c", script, "{}", cwd=tmp_path,
+    )
+    wait_until(lambda: pool.get_traffic()["host1"]["received_bytes"] > 1 << 20)
+    pool.run_command("drain", "host2", "--cancel")
+    drain = pool.start_command("drain", "host0")
+    assert "waiting for 0 clones, 1 served forks and 0 replicas\n" in drain.stderr
+    pool.set_link("host1", link_mbit=1000)
+    job_id = read_output(submitter).strip()
+    pool.run_command("drain", "host3", "--cancel")
+    assert drain.wait(timeout=120) == 0
+    assert pool.read_json("inspect", job_id)["state"] == "succeeded"
+
+
 def test_lost_image_fails_its_jobs_and_blocks_no_drain(create_pool, tmp_path):
     client = DetachedClient(create_pool(3), tmp_path)
     host_names = list(client.list_replicas(client.detach_parent()))
