@@ -10,11 +10,12 @@ only the x86-64 `madvise` and `process_madvise`, and no test ran its guest, `ima
 |---|---|---|
 | `IORING_OP_MADVISE` | A discarded block had its old bytes | `io_uring_setup` and `io_uring_enter` fail with `ENOSYS` |
 | `madvise` through `int 0x80`, below 4 GiB | The same | The filter covers i386 and x32 |
-| `process_madvise` from outside, which needs `CAP_SYS_NICE` and ptrace access | The kernel accepts it on an incomplete and on a discarded block, on Linux 6.1 too | The pager finds the huge page, and fails the attempt |
+| `process_madvise` from outside, which needs `CAP_SYS_NICE` and ptrace access | The kernel accepts it on an incomplete and on a discarded block, on Linux 6.1 too | The kernel refuses it |
 
-## Why the kernel cannot be made to refuse it
+## Making the kernel refuse it
 
-The pager's own collapse is a `process_madvise` from outside, so whatever refuses the one refuses the other. None of these was built.
+The pager's own collapse is a `process_madvise` from outside, so whatever refuses the one refuses the other. Detection alone left a wrong page, so
+every mapping of the image [now has `MADV_NOHUGEPAGE`](bugs/foreign_collapse_wrong_page.md), and the pager collapses only copied blocks. None of these alternatives was built.
 
 | Option | Verdict |
 |---|---|

@@ -15,7 +15,7 @@ outcome of each. Several of the changes were right about one race, and dropped t
 | The tests of late read limits were deleted | `test_read_limit_beyond_the_sample_is_refused` has their commands and inputs, under default settings as then | Passes. With `--assume-independent` the user states the opposite, and [no sample can decide it](map-split-check.md#the-default-no-longer-guesses) |
 | The tests that compared tasks' files were deleted | `tests/files/test_file_versions.py` compares across hosts and forks | Restored with the fix |
 | The refusals of a subprocess without the shim were deleted | Both tests are back under their names | Restored with the fix |
-| `foreign_collapse_is_missed_after_write` became a limit | A known issue again, with its script | The bug shows. A `fork(2)` child is unaffected, and the test that was cited changed memory by another means |
+| `foreign_collapse_is_missed_after_write` became a limit | A known issue again, and [since fixed](bugs/foreign_collapse_wrong_page.md) | The bug showed. A `fork(2)` child is unaffected, and the test that was cited changed memory by another means |
 | `shared_memory_that_changes_back_is_torn` became a limit | The same | The bug shows. The test that was cited showed a state that did exist |
 | `fasta_cut_at_line_end_succeeds` became a limit | It stays one | `test_truncation_that_leaves_a_valid_file_acts_as_in_a_plain_run` cuts the same file, and a plain run gives the same output |
 

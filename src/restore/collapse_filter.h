@@ -10,6 +10,9 @@ namespace flockfork {
 // EINVAL, and io_uring, whose requests no filter sees, with ENOSYS. Call it while the clone has one
 // thread and the daemon's credentials. See journal/foreign-collapse.md.
 //
+// MADV_HUGEPAGE would cancel the MADV_NOHUGEPAGE with which MapHostImage makes the kernel refuse
+// another process's collapse. Through madvise it returns 0 without effect.
+//
 // MADV_GUARD_INSTALL discards pages without a userfaultfd event. With or without an image, it fails
 // with EINVAL unless it comes from libflockfork, which reports the discard.
 //

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "process/range_set.h"
+
 namespace flockfork {
 
 absl::Status MapHostImage(const proto::Descriptor& descriptor, const ImageMapping& image,
@@ -27,6 +29,16 @@ absl::Status MapHostImage(const proto::Descriptor& descriptor, const ImageMappin
   for (const AddressRange& range : image.complete_ranges) {
     // This fails for PROT_NONE. The pager then maps the pages when they are accessed.
     program.AddOptionalCall(SYS_madvise, range.address, range.size_bytes, MADV_POPULATE_READ);
+  }
+  // The advice makes the kernel refuse every MADV_COLLAPSE, which would expose unfetched or
+  // discarded pages. The huge pages that are already mapped stay.
+  const RangeSet complete_ranges(image.complete_ranges);
+  for (const AddressRange& range : image.ranges) {
+    program.AddOptionalCall(SYS_madvise, range.address, range.size_bytes, MADV_NOHUGEPAGE);
+    // Undoes a collapse between the mmap and that advice.
+    for (const AddressRange& gap : complete_ranges.FindGaps(range)) {
+      program.AddCall("MADV_DONTNEED", SYS_madvise, gap.address, gap.size_bytes, MADV_DONTNEED);
+    }
   }
   return absl::OkStatus();
 }

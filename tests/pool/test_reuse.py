@@ -35,9 +35,9 @@ def read_image_mappings(pool):
     return re.findall(r"(?s)/flockfork-image \(deleted\)\n.*?VmFlags:[^\n]*", smaps)
 
 
-def count_huge_mapped_mib(pool):
+def count_mapped_mib(pool, field):
     text = "".join(read_image_mappings(pool))
-    return sum(map(int, re.findall(r"ShmemPmdMapped: +(\d+)", text))) >> 10
+    return sum(map(int, re.findall(rf"\n{field}: +(\d+)", text))) >> 10
 
 
 def test_clone_that_exits_right_after_delivery_leaves_its_host_warm(create_pool):
@@ -64,7 +64,12 @@ def test_running_clone_gets_huge_pages_of_an_image_that_it_cannot_change(create_
     pool = create_pool(2)
     fork = ScriptedFork(pool, 1, image_mib=IMAGE_MIB)
     # The clone's host is also the standby, and so fetches every page.
-    wait_until(lambda: count_huge_mapped_mib(pool) >= 0.95 * IMAGE_MIB)
+    wait_until(lambda: count_mapped_mib(pool, "Rss") >= 0.95 * IMAGE_MIB)
+    # Only blocks that are complete when a process starts are mapped as huge pages.
+    fork.post_command(1, "exit 9")
+    wait_until(lambda: fork.get_member(1)["attempt"] == 2)
+    wait_until(lambda: count_mapped_mib(pool, "ShmemPmdMapped") >= 0.95 * IMAGE_MIB)
+    assert all("nh" in entry.splitlines()[-1].split() for entry in read_image_mappings(pool))
     assert all("sh" not in entry.splitlines()[-1].split() for entry in read_image_mappings(pool))
     for pid in list_descendants(pool.get_daemon_pid("host1")):
         targets = [str(path.readlink()) for path in Path(f"/proc/{pid}/fd").iterdir()]

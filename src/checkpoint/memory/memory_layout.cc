@@ -7,6 +7,7 @@
 #include "checkpoint/files/checked_source.h"
 #include "checkpoint/memory/page_map.h"
 #include "checkpoint/refusal.h"
+#include "memory/image_mapping.h"
 #include "memory/paged_shared_memory.h"
 
 namespace flockfork {
@@ -76,6 +77,8 @@ void DescribeMapping(const GuestMapping& mapping, const std::vector<AddressRange
     proto::Mapping& description = AddMapping(range, mapping.protection, descriptor);
     description.set_grows_down(mapping.HasFlag("gd"));
     for (const auto& [flag, advice] : kAdviceByFlag) {
+      // Every mapping of a host's image has that advice, which is not the guest's.
+      if (advice == MADV_NOHUGEPAGE && mapping.name == kImageMappingName) continue;
       if (mapping.HasFlag(flag)) description.add_advice(advice);
     }
     // On paged memory each fault would first allocate and clear a huge page.

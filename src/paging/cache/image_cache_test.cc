@@ -92,6 +92,10 @@ TEST_F(ImageCacheTest, RepeatForkFetchesOnlyChangedPagesIntoTheSameMemory) {
   const auto fork = ForkParent();
   AttachVerifier(*fork);
   fork->GetSession().SendPages(parent_.GetAllPages());
+  EXPECT_EQ(RunVerifier(*fork), 0);
+  // Only blocks that are complete when a process starts are mapped as huge pages.
+  fork->DetachClone();
+  AttachVerifier(*fork);
   EXPECT_TRUE(WaitUntil([&] { return ReadHugeMappedBytes(*fork) == kImageBytes; }));
   EXPECT_EQ(RunVerifier(*fork), 0);
   EXPECT_TRUE(WaitUntil([&] { return fork->GetSession().GetSentPageCount() == 3; }));

@@ -347,13 +347,9 @@ std::pair<AddressSpace::Outcome, int> AddressSpace::CollapseBlock(PageRange bloc
       return {Outcome::kNotRegistered, 0};
     }
     address = regions[0].range.address;
-    const PageSet& mapped_pages = host_image_.GetMappedExtents().GetPages();
-    const bool is_mapped = mapped_pages.Contains(block.first_page);
-    // Linux 6.1 collapses a mapping of a file only where the upper page tables exist.
-    const Outcome outcome = is_mapped ? userfaultfd_.MapImagePages({address, kPageSize}).outcome
-                                      : FillZeroRecords(regions[0]);
+    const Outcome outcome = FillZeroRecords(regions[0]);
     if (outcome != Outcome::kDone) return {outcome, 0};
-    if (mapped_pages.GetSize() > 0) {
+    if (host_image_.GetMappedExtents().GetPages().GetSize() > 0) {
       // Collapsing a mapping of the image file would undo a discard. The lock keeps its event
       // unread, and until then a discard has no effect.
       const int error_number = clone.CollapseBlock(address);
@@ -361,7 +357,6 @@ std::pair<AddressSpace::Outcome, int> AddressSpace::CollapseBlock(PageRange bloc
       if (userfaultfd_.ProbePage(address) == Outcome::kBusy && clone.MayMapImageBlock(address)) {
         raced_block_address_ = address;
       }
-      if (is_mapped) counters_.installed_pages += installed_pages_.Insert(block);
       return {outcome, 0};
     }
   }

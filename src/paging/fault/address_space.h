@@ -72,7 +72,7 @@ class AddressSpace {
   // the image file are mapped instead of copied.
   Outcome InstallPages(ConstPageSpan pages);
 
-  // If the complete 2 MiB `block` is mapped contiguously at an aligned address, applies
+  // If the complete, copied 2 MiB `block` is contiguous at an aligned address, applies
   // MADV_COLLAPSE to it and also returns 0 or the errno value. Otherwise the outcome is
   // kNotRegistered. `clone` must be the process of this address space.
   std::pair<Outcome, int> CollapseBlock(PageRange block, const CloneHandle& clone);

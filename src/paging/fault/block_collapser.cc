@@ -31,10 +31,9 @@ void BlockCollapser::HandleNewPages(PageRange range) {
   const MappedExtents& extents = image_.GetMappedExtents();
   VisitBlocks(range, [&](PageRange block) {
     if (extents.GetPages().Count(block) > 0) {
-      // The kernel collapses no mapping of a file that has kFileMappingRegisterMode.
       if (image_.IsCompleteHugeBlock(block) && complete_blocks_.Insert(block.first_page) &&
           extents.GetRegions().FindByPage(block).front().kind == Region::Kind::kAnonymous) {
-        SubmitBlock(block);
+        worker_.SubmitFunction([this, block] { MapBlock(block); }, /*is_urgent=*/false);
       }
     } else if (address_space_.GetInstalledPages().Count(block) >= index.CountDataPages(block) &&
                index.IsInDenseBlock(block.first_page) &&
@@ -59,6 +58,11 @@ void BlockCollapser::SubmitDueBlocks() {
 
 void BlockCollapser::SubmitBlock(PageRange block) {
   worker_.SubmitFunction([this, block] { CollapseBlock(block); }, /*is_urgent=*/false);
+}
+
+void BlockCollapser::MapBlock(PageRange block) {
+  // If the address space is busy, the block's first fault maps it.
+  image_.VisitMemoryPages(block, [&](ConstPageSpan pages) { address_space_.InstallPages(pages); });
 }
 
 void BlockCollapser::CollapseBlock(PageRange block) {

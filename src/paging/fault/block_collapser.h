@@ -14,8 +14,8 @@
 namespace flockfork {
 
 // Turns the complete, dense 2 MiB blocks of a running clone into huge pages, on a thread of its
-// own. For a block of the image file that only changes a page table; any other block is copied. See
-// journal/huge-pages.md. Thread-safe.
+// own. A block of the image file is mapped with small pages instead, since its mapping has
+// MADV_NOHUGEPAGE. See journal/huge-pages.md and journal/foreign-collapse.md. Thread-safe.
 class BlockCollapser {
  public:
   BlockCollapser(const HostImage& image, AddressSpace& address_space, const CloneHandle& clone,
@@ -30,6 +30,7 @@ class BlockCollapser {
 
  private:
   void SubmitBlock(PageRange block);
+  void MapBlock(PageRange block);
   void CollapseBlock(PageRange block);
 
   // Returns false if another attempt can succeed.

@@ -89,7 +89,7 @@ bool CollapseDetector::ConfirmDiscards(TimePoint now) {
 bool CollapseDetector::IsExposed(const Region& part) {
   const uint64_t address = part.range.address;
   if (part.HasImagePages()) {
-    // The pager collapses a block as soon as it is complete, so that is tested again afterwards.
+    // A huge page exposes nothing once its block is complete, so that is tested again afterwards.
     return image_.GetMappedExtents().GetPages().Contains(part.first_page) &&
            !image_.AreInFile(part.GetPages()) &&
            userfaultfd_.ProbeHugePage(address).value_or(false) &&

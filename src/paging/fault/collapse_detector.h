@@ -13,9 +13,9 @@
 
 namespace flockfork {
 
-// Finds a huge page of the image file that exposes unfetched or discarded pages to a process. A
-// clone cannot create one, but a privileged process outside it can, with process_madvise(2), and
-// the kernel sends no event. See journal/foreign-collapse.md. Not thread-safe.
+// Finds a huge page of the image file that exposes unfetched or discarded pages to a process. The
+// kernel sends no event for one. MADV_NOHUGEPAGE keeps other processes from creating it, and this
+// is a second check. See journal/foreign-collapse.md. Not thread-safe.
 class CollapseDetector {
  public:
   CollapseDetector(const HostImage& image, const Userfaultfd& userfaultfd)

@@ -585,7 +585,7 @@ TEST_P(FaultHandlerTest, PrefetchRequestsTheOverlappingPages) {
   }
 }
 
-TEST_P(FaultHandlerTest, CollapsesDenseBlocksIntoHugePages) {
+TEST_P(CopiedMemoryTest, CollapsesDenseBlocksIntoHugePages) {
   image_->AddZeroRun({10, 20});
   image_->AddZeroRun({600, 300});
   TestFork fork(host_, image_);
@@ -636,7 +636,9 @@ TEST_P(MappedMemoryTest, ForeignCollapseOfDiscardedPagesFailsTheAttempt) {
     sleep(60);
   });
   fork.GetSession().SendPages(image_->GetAllPages());
-  ASSERT_TRUE(WaitUntil([&] { return host_.GetCounters().collapsed_blocks == 4; }));
+  // The pager maps complete blocks without a fault.
+  ASSERT_TRUE(WaitUntil(
+      [&] { return host_.GetCounters().installed_pages == image_->GetAllPages().page_count; }));
   fork.GetClone().Release();
   ASSERT_TRUE(WaitUntil([&] { return is_ready == 1; }));
   const uint64_t check_count = host_.GetCounters().collapse_checks;

@@ -1,46 +1,72 @@
-/* The parent collapses a block that its clone has discarded. The old bytes never enter a result. */
+/* Another process's MADV_COLLAPSE restores no block that a clone, its child or its nested clone has
+ * discarded, even after MADV_HUGEPAGE. */
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 
 #include "state.h"
 
-enum { kAdviceCollapse = 25, kBlockSize = 2 * kMebibyte, kSize = 12 * kBlockSize };
+enum { kAdviceCollapse = 25, kBlockSize = 2 * kMebibyte, kSize = 16 * kBlockSize };
 static const struct sockaddr_un kAddress = {AF_UNIX, "socket"};
+static char* next_block;
+
+/* The connection tells the parent this process's ID in the parent's PID namespace. */
+static void verify_discard(bool advises_huge_pages) {
+  char* block = next_block;
+  next_block += kBlockSize;
+  EXPECT(memchr(block, 0, kBlockSize) == NULL && madvise(block, kBlockSize, MADV_DONTNEED) == 0);
+  if (advises_huge_pages) {
+    const long pidfd = syscall(SYS_pidfd_open, getpid(), 0);
+    /* The kernel may refuse either call. */
+    syscall(SYS_madvise, block, kBlockSize, MADV_HUGEPAGE);
+    syscall(SYS_process_madvise, pidfd, &(struct iovec){block, kBlockSize}, 1, MADV_HUGEPAGE, 0);
+    EXPECT(close((int)pidfd) == 0);
+  }
+  const int fd = socket(AF_UNIX, SOCK_STREAM, 0);
+  char byte = 0;
+  EXPECT(connect(fd, (const struct sockaddr*)&kAddress, sizeof kAddress) == 0);
+  EXPECT(write(fd, (const void*)&block, sizeof block) == sizeof block && read(fd, &byte, 1) == 0);
+  EXPECT(is_zero(block, kBlockSize) && close(fd) == 0);
+}
+
+static void verify_discards(void) {
+  verify_discard(false);
+  verify_discard(true);
+}
+
+static void* serve_collapse_requests(void* listener_fd) {
+  for (int fd = 0; (fd = accept(*(const int*)listener_fd, NULL, NULL)) >= 0; close(fd)) {
+    struct ucred peer;
+    struct iovec block = {NULL, kBlockSize};
+    EXPECT(getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) == 0);
+    EXPECT(read(fd, (void*)&block.iov_base, sizeof block.iov_base) == sizeof block.iov_base);
+    const long pidfd = syscall(SYS_pidfd_open, peer.pid, 0);
+    EXPECT(pidfd >= 0);
+    syscall(SYS_process_madvise, pidfd, &block, 1, kAdviceCollapse, 0);
+  }
+  return NULL;
+}
 
 int main(void) {
   char* memory = memset(map_memory(kSize, MAP_PRIVATE, -1), 1, kSize);
-  char* block = memory + (kBlockSize - (uintptr_t)memory % kBlockSize);
-  volatile char* holes[2];
-  for (int index = 0; index < 2; ++index) {
-    char* mapping = map_memory((size_t)2 * kBlockSize, MAP_PRIVATE, -1);
-    madvise(mapping, (size_t)2 * kBlockSize, MADV_NOHUGEPAGE);
-    holes[index] = memset(mapping + kBlockSize, 1, 1);
-  }
+  next_block = memory + (kBlockSize - (uintptr_t)memory % kBlockSize);
   ff_cluster* cluster = NULL;
-  const bool is_clone = fork_clones(1, &cluster) > 0;
-  /* The connection tells the parent the clone's ID in the parent's PID namespace. */
-  const int fd = socket(AF_UNIX, SOCK_STREAM, 0);
-  EXPECT(is_clone ||
-         (bind(fd, (const struct sockaddr*)&kAddress, sizeof kAddress) == 0 && listen(fd, 1) == 0));
-  EXPECT(ff_wait_barrier(cluster, -1) == 0);
-  char byte = 0;
-  if (is_clone) {
-    EXPECT(memchr(block, 0, kBlockSize) == NULL && madvise(block, kBlockSize, MADV_DONTNEED) == 0);
-    /* The pager has seen the effect of the discard once it has answered two faults. */
-    for (int index = 0; index < 2; ++index) EXPECT(holes[index][kPageSize] == 0);
-    EXPECT(connect(fd, (const struct sockaddr*)&kAddress, sizeof kAddress) == 0 &&
-           read(fd, &byte, 1) == 0);
-    return ff_commit_result(cluster, block, 1);
+  if (fork_clones(1, &cluster) > 0) {
+    EXPECT(ff_wait_barrier(cluster, -1) == 0);
+    EXPECT(run_in_child(verify_discards) == 0);
+    verify_discards();
+    if (fork_clones(1, &cluster) > 0) {
+      verify_discards();
+    } else {
+      expect_clones_succeed(cluster);
+    }
+    return 0;
   }
-  const int connection_fd = accept(fd, NULL, NULL);
-  struct ucred peer;
-  EXPECT(getsockopt(connection_fd, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) == 0);
-  const long pidfd = syscall(SYS_pidfd_open, peer.pid, 0);
-  EXPECT(pidfd >= 0);
-  const bool is_collapsed = syscall(SYS_process_madvise, pidfd, &(struct iovec){block, kBlockSize},
-                                    1, kAdviceCollapse, 0) > 0;
-  EXPECT(close(connection_fd) == 0);
-  EXPECT(ff_join_clones(cluster, -1) == 1 || is_collapsed);
-  EXPECT(ff_read_result(cluster, 1, 0, &byte, 1) < 0 || byte == 0);
+  static int listener_fd;
+  listener_fd = socket(AF_UNIX, SOCK_STREAM, 0);
+  EXPECT(bind(listener_fd, (const struct sockaddr*)&kAddress, sizeof kAddress) == 0);
+  EXPECT(listen(listener_fd, 1) == 0);
+  start_thread(serve_collapse_requests, &listener_fd);
+  EXPECT(ff_wait_barrier(cluster, -1) == 0);
+  expect_clones_succeed(cluster);
 }
