@@ -22,10 +22,4 @@ The mover's verification then made the host restore the file, but `drain` had al
 
 **Test.** `AuditKeepsACopyThatHasArrivedSinceItsListing` stops the audit with a file lease, and fails without the fix. The images' audit has no such test.
 
-**Open.** A reviewer (a model) read these further orders. None has been run.
-
-| Order | Fix to try |
-|---|---|
-| An audit that a move of an image requests has no minimum age. It can still run from an earlier move, or follow a write to etcd that timed out and then commits | Confirm the target after the record's write, and give the target of a failed move the usual age |
-| Over 120 s, or 40 s for the history, pass between a copy and its listing | Confirm the copy again just before the listing |
-| `drain` returns once the ledger lacks its host, and does not learn that the mover's verification has failed | Let `drain` verify the copies that it has moved |
+The further orders that a reviewer (a model) read are [closed by a fence](stalled_move_lists_deleted_copy.md).

@@ -53,7 +53,19 @@ class JanitorTest : public AdminFixture {
     return fork_ids;
   }
 
+  // Runs the first step of a move of the committed result from host1, and returns its target.
+  int CopyResult() {
+    CreateFork(MakeTestRecord("f", 1));
+    result_ = MakeResultReference("f", 1, CommitResult());
+    target_ =
+        GetValue(placement_.CopyToTarget(result_, "host1", ReplicaPlacement::MoveReason::kDrain));
+    return target_.host_name == "host0" ? 0 : 3;
+  }
+
   const HostContext context_ = GetContext(0);
+  ReplicaPlacement placement_{etcd_.GetClient(), context_.MakeReplicaClient(), {}};
+  proto::ResultReference result_;
+  MoveTarget target_;
   ForkCatalog catalog_{etcd_.GetClient()};
   const TimePoint start_ = Clock::now();
 };
@@ -143,6 +155,48 @@ TEST_F(JanitorTest, AuditKeepsACopyThatHasArrivedSinceItsListing) {
   lease.Reset();
   audit.get().IgnoreError();  // A scrub refuses the listed file, which is a copy.
   EXPECT_TRUE(fs::exists(surplus_path));
+}
+
+TEST_F(JanitorTest, StalledMoveDoesNotListACopyThatAnAuditHasDeleted) {
+  const int target_index = CopyResult();
+  AgeFiles(target_index);
+  ASSERT_OK(AuditDisk(target_index));
+  EXPECT_TRUE(absl::IsDataLoss(placement_.ReplaceHost(result_, "host1", target_)));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre("host1", "host2"));
+}
+
+TEST_F(JanitorTest, DelayedWriteOfAMoveFailsOnceAnAuditHasDeletedItsCopy) {
+  const int target_index = CopyResult();
+  ForkState state = ReadFork();
+  const auto condition = GetValue(placement_.CheckTarget(result_, target_));
+  AgeFiles(target_index);
+  ASSERT_OK(AuditDisk(target_index));
+  ASSERT_FALSE(fs::exists(GetReplicaPath(target_index, result_.record())));
+  state.members[1].mutable_result()->set_replica_hosts(0, target_.host_name);
+  const auto revision = store_.WriteMember("f", 1, state.members[1], state.member_revisions[1],
+                                           state.record_revision, GetTestDeadline(), condition);
+  EXPECT_TRUE(absl::IsAborted(revision.status()));
+}
+
+TEST_F(JanitorTest, CheckOfAMoveCancelsADeletionThatHasPassedItsFence) {
+  const int target_index = CopyResult();
+  const fs::path path = GetReplicaPath(target_index, result_.record());
+  const auto check_target = [&] { return placement_.CheckTarget(result_, target_).ok(); };
+  ASSERT_OK(GetHost(target_index).directory->DeleteFileIf("f", path.filename(), check_target));
+  ASSERT_OK(placement_.ReplaceHost(result_, "host1", target_));
+  EXPECT_TRUE(fs::exists(path));
+}
+
+TEST_F(JanitorTest, MoveDoesNotListAHostWhoseDrainHasStartedSinceItsCopy) {
+  CopyResult();
+  const ForkState state = ReadFork();
+  const auto condition = GetValue(placement_.CheckTarget(result_, target_));
+  ASSERT_OK(HostCatalog(etcd_.GetClient()).SetDraining(target_.host_name, true, GetTestDeadline()));
+  const auto revision = store_.WriteMember("f", 1, state.members[1], state.member_revisions[1],
+                                           state.record_revision, GetTestDeadline(), condition);
+  EXPECT_TRUE(absl::IsAborted(revision.status()));
+  EXPECT_TRUE(absl::IsAborted(placement_.ReplaceHost(result_, "host1", target_)));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre("host1", "host2"));
 }
 
 TEST_F(JanitorTest, RepairKeepsTheLedgerWhileBothHostsAreDown) {

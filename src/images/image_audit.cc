@@ -25,6 +25,26 @@ std::string GetFileName(const proto::ResultReference& part) {
   return GetReplicaFileName(part.key().clone_id(), part.record().digest());
 }
 
+bool IsListedOn(const proto::StoredImageRecord& record, const std::string& file_name,
+                const std::string& host_name) {
+  return std::ranges::any_of(ListParts(record), [&](const proto::ResultReference& part) {
+    return GetFileName(part) == file_name && HasReplicaOn(part.record(), host_name);
+  });
+}
+
+// For DeleteUnlistedReplica. Rewrites the image's record without a change.
+absl::StatusOr<bool> FenceListing(const ClusterContext& context, const std::string& image_id,
+                                  const std::string& file_name) {
+  ImageCatalog catalog = GetImageCatalog(context);
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const auto entry, catalog.ReadEntry(image_id, GetEtcdDeadline()));
+    if (IsListedOn(entry.record, file_name, context.this_host.name())) return false;
+    const absl::Status status = catalog.UpdateRecord(entry, GetEtcdDeadline());
+    if (status.ok()) return true;
+    if (!absl::IsAborted(status)) return status;
+  }
+}
+
 }  // namespace
 
 absl::Status ImageAudit::ReconcileCopies(const std::string& image_id, Duration min_surplus_age,
@@ -38,18 +58,19 @@ absl::Status ImageAudit::ReconcileCopies(const std::string& image_id, Duration m
   for (const DataDirectory::Entry& file : directory.ListQuarantinedFiles(image_id)) {
     directory.RecoverQuarantinedFile(image_id, file.name);
   }
-  const std::vector<proto::ResultReference> parts = ListParts(entry->record);
   std::vector<DataDirectory::Entry> files = directory.ListFiles(image_id);
   // The newest version of the added files usually makes the others obsolete.
   std::ranges::sort(files, {}, &DataDirectory::Entry::age);
   absl::Status status;
   for (const DataDirectory::Entry& file : files) {
-    const auto part = std::ranges::find(parts, file.name, GetFileName);
-    if (part != parts.end() && HasReplicaOn(part->record(), context_.this_host.name())) continue;
-    status.Update(directory.DeleteFileIf(image_id, file.name, [&] {
+    if (IsListedOn(entry->record, file.name, context_.this_host.name())) continue;
+    const auto is_obsolete = [&] {
       DataDirectory::Entry current_file = file;  // A move can have replaced it since the listing.
       current_file.age = directory.ReadFileAge(image_id, file.name);
       return ReconcileReplica(image_id, current_file, min_surplus_age, stop_token);
+    };
+    status.Update(DeleteUnlistedReplica(directory, image_id, file.name, is_obsolete, [&] {
+      return FenceListing(context_, image_id, file.name);
     }));
   }
   return status;
@@ -73,7 +94,8 @@ absl::StatusOr<bool> ImageAudit::ReconcileReplica(const std::string& image_id,
       context_.hosts, host_name,
       DescribeListedResult(context_.results.GetReplicaClient(), *part, stop_token),
       /*is_old=*/file.age >= min_surplus_age, [&](const std::string& old_name) {
-        return ReplacePartHost(context_, *part, old_name, host_name);
+        return ReplacePartHost(context_, *part, old_name,
+                               {.host_name = host_name, .allows_drain = true});
       });
 }
 

@@ -186,6 +186,8 @@ TimePoint ImageFiles::StoreIfChanged() {
   next_store_time_ = Clock::now() + std::max(kStoreInterval, 4 * (Clock::now() - start_time));
   if (status.ok() && !has_unstored_files_) {
     spdlog::info("image_id={} has all files that its clones have read", image_id_);
+  } else if (absl::IsAborted(status)) {  // A move or an audit has written the record.
+    has_unstored_files_ = true;
   } else if (!status.ok() && !absl::IsNotFound(status)) {
     spdlog::warn("image_id={} cannot store the files that its clones have read: {}", image_id_,
                  std::string(status.message()));

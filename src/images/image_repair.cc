@@ -17,13 +17,12 @@ constexpr int kConcurrentMoveCount = 8;
 // A host whose daemon has restarted is probed at once.
 constexpr Duration kProbeInterval = 10s;
 
-// Lists `target_name`, which has a copy of `part`, and has the host that is not listed afterwards
-// delete its copy.
+// Lists `target`, and has the host that is not listed afterwards delete its copy of `part`.
 absl::Status FinishMove(const ClusterContext& context, const proto::ResultReference& part,
-                        const std::string& host_name, const std::string& target_name) {
-  absl::Status status = ReplacePartHost(context, part, host_name, target_name);
+                        const std::string& host_name, const MoveTarget& target) {
+  absl::Status status = ReplacePartHost(context, part, host_name, target);
   const auto unlisted_host =
-      context.hosts.FindLiveHost(status.ok() ? host_name : target_name, GetEtcdDeadline());
+      context.hosts.FindLiveHost(status.ok() ? host_name : target.host_name, GetEtcdDeadline());
   if (unlisted_host.ok()) RequestAudit(context, *unlisted_host, part.key().fork_id());
   return status;
 }
@@ -35,7 +34,7 @@ absl::Status MoveToPreferredHost(const ClusterContext& context,
   const auto hosts = ListPreferredHosts(context, record, part.record());
   if (hosts.empty()) return absl::UnavailableError("no host of the image file is ready");
   FF_RETURN_IF_ERROR(context.results.GetReplicaClient().CopyReplica(hosts[0], part, stop_token));
-  return FinishMove(context, part, host_name, hosts[0].name());
+  return FinishMove(context, part, host_name, {.host_name = hosts[0].name()});
 }
 
 // Adds a replica if `host_name` is empty.
@@ -48,17 +47,17 @@ absl::Status MoveReplica(const ClusterContext& context, const proto::StoredImage
   const auto is_missing = [&](const std::string& name) {
     return absl::IsDataLoss(ProbeReplica(context, part, name));
   };
-  const absl::StatusOr<std::string> target_name =
+  const absl::StatusOr<MoveTarget> target =
       ReplicaPlacement(context.forks.GetEtcdClient(), context.results.GetReplicaClient(),
                        stop_token)
           .CopyToTarget(part, host_name, reason);
   // An image that no host has any more must not keep a drain waiting.
-  if (target_name.ok() || (reason == MoveReason::kDrain &&
-                           std::ranges::all_of(part.record().replica_hosts(), is_missing))) {
-    return FinishMove(context, part, host_name, target_name.value_or(""));
+  if (target.ok() || (reason == MoveReason::kDrain &&
+                      std::ranges::all_of(part.record().replica_hosts(), is_missing))) {
+    return FinishMove(context, part, host_name, target.value_or(MoveTarget{.has_copy = false}));
   }
-  return AddContext(target_name.status(), absl::StrCat("image_id=", record.image_id(),
-                                                       " cannot move the replica on ", host_name));
+  return AddContext(target.status(), absl::StrCat("image_id=", record.image_id(),
+                                                  " cannot move the replica on ", host_name));
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "maintenance/host_context.h"
 #include "proto/image_service.grpc.pb.h"
 #include "results/replica_file.h"
-#include "results/replica_placement.h"
 #include "results/result_service.h"
 #include "rpc/status.h"
 #include "store/fork_store.h"
@@ -44,7 +43,8 @@ int CountLiveReplicas(const ClusterContext& context, const proto::ResultReferenc
 }
 
 absl::Status ReplacePartHost(const ClusterContext& context, const proto::ResultReference& part,
-                             const std::string& old_name, const std::string& new_name) {
+                             const std::string& old_name, const MoveTarget& target) {
+  const std::string& new_name = target.host_name;
   auto new_names = part.record().replica_hosts();
   auto position = std::ranges::find(new_names, old_name);
   if (position == new_names.end()) {
@@ -57,6 +57,8 @@ absl::Status ReplacePartHost(const ClusterContext& context, const proto::ResultR
   const std::string& image_id = part.key().fork_id();
   const auto part_index = static_cast<int>(part.key().clone_id());
   ImageCatalog catalog = GetImageCatalog(context);
+  const ReplicaPlacement placement(context.forks.GetEtcdClient(),
+                                   context.results.GetReplicaClient(), /*stop_token=*/{});
   // Clones that read further files change the rest of the record.
   while (true) {
     FF_ASSIGN_OR_RETURN(auto entry, catalog.ReadEntry(image_id, GetEtcdDeadline()));
@@ -65,7 +67,8 @@ absl::Status ReplacePartHost(const ClusterContext& context, const proto::ResultR
       return absl::AbortedError("another host has changed the replicas of image " + image_id);
     }
     *entry.record.mutable_parts(part_index)->mutable_replica_hosts() = new_names;
-    const absl::Status status = catalog.UpdateRecord(entry, GetEtcdDeadline());
+    FF_ASSIGN_OR_RETURN(const auto condition, placement.CheckTarget(part, target));
+    const absl::Status status = catalog.UpdateRecord(entry, GetEtcdDeadline(), condition);
     if (absl::IsAborted(status)) continue;
     FF_RETURN_IF_ERROR(status);
     break;

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_context.h"
 #include "proto/results.pb.h"
+#include "results/replica_placement.h"
 #include "store/image_catalog.h"
 
 namespace flockfork {
@@ -24,10 +25,11 @@ absl::Status ProbeReplica(const ClusterContext& context, const proto::ResultRefe
 // Returns the number of listed hosts that are up and pass that check.
 int CountLiveReplicas(const ClusterContext& context, const proto::ResultReference& part);
 
-// Lists `new_name` for `part` in place of `old_name`. Either can be empty. Returns Aborted if the
-// digest or the hosts of that part have changed.
+// Lists `target` for `part` in place of `old_name`. Either name can be empty. Returns Aborted if
+// the digest or the hosts of that part have changed, and the errors of
+// ReplicaPlacement::CheckTarget.
 absl::Status ReplacePartHost(const ClusterContext& context, const proto::ResultReference& part,
-                             const std::string& old_name, const std::string& new_name);
+                             const std::string& old_name, const MoveTarget& target);
 
 // Returns the hosts of the image file that are up, not draining, and not listed for `part`.
 std::vector<proto::HostReference> ListPreferredHosts(const ClusterContext& context,

@@ -59,16 +59,17 @@ absl::Status LeaveDrainingHosts(const ClusterContext& context, const std::string
       if (is_draining) draining_name = name;
     }
     if (draining_name.empty()) return absl::OkStatus();
-    const absl::StatusOr<std::string> target_name =
+    const absl::StatusOr<MoveTarget> target =
         ReplicaPlacement(etcd, context.results.GetReplicaClient(), stop_token)
             .CopyToTarget(file, draining_name, ReplicaPlacement::MoveReason::kDrain);
-    if (!target_name.ok()) {
+    if (!target.ok()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "an image needs %d hosts that are not draining, but it cannot move from %s: %s",
-          kReplicaCount, draining_name, target_name.status().message()));
+          kReplicaCount, draining_name, target.status().message()));
     }
-    const absl::Status status = ReplacePartHost(context, file, draining_name, *target_name);
-    if (!absl::IsAborted(status)) FF_RETURN_IF_ERROR(status);  // The janitor moves it too.
+    const absl::Status status = ReplacePartHost(context, file, draining_name, *target);
+    // The janitor moves it too, and may have made the target delete its copy.
+    if (!absl::IsAborted(status) && !absl::IsDataLoss(status)) FF_RETURN_IF_ERROR(status);
   }
 }
 

@@ -23,6 +23,21 @@ DataDirectory::FileKey GetFileKey(const ReplicaEntry& entry) {
   return {entry.fork_id, GetReplicaFileName(entry.clone_id, entry.digest)};
 }
 
+// For DeleteUnlistedReplica. Rewrites the clone's record without a change.
+absl::StatusOr<bool> FenceListing(const HostContext& context, const std::string& fork_id,
+                                  uint32_t clone_id) {
+  bool is_unlisted = false;
+  const auto rewrite = [&](const proto::ForkRecord&, const proto::MemberRecord& clone) {
+    is_unlisted = !HasReplicaOn(clone.result(), context.GetHostName());
+    return is_unlisted;
+  };
+  const auto state =
+      ForkStore(context.etcd).UpdateMember(fork_id, clone_id, rewrite, GetEtcdDeadline());
+  if (absl::IsNotFound(state.status())) return false;
+  FF_RETURN_IF_ERROR(state.status());
+  return is_unlisted;
+}
+
 }  // namespace
 
 // The random start keeps frequent restarts from scrubbing the same replicas each time.
@@ -178,9 +193,10 @@ absl::Status DiskAudit::CleanSurplusReplicas(std::vector<UnlistedReplica> replic
     if (Clock::now() >= deadline) {
       return absl::DeadlineExceededError("the next pass continues to check the surplus replicas");
     }
-    status.Update(directory_.DeleteFileIf(replica.fork_id, replica.file.name, [&] {
-      return CheckSurplusReplica(replica, stop_token);
-    }));
+    status.Update(DeleteUnlistedReplica(
+        directory_, replica.fork_id, replica.file.name,
+        [&] { return CheckSurplusReplica(replica, stop_token); },
+        [&] { return FenceListing(context_, replica.fork_id, replica.clone_id); }));
   }
   return status;
 }
@@ -200,12 +216,12 @@ absl::StatusOr<bool> DiskAudit::CheckSurplusReplica(const UnlistedReplica& repli
   const ReplicaClient client = context_.MakeReplicaClient();
   // Since the directory's listing, a move can have replaced the file, and not yet have listed it.
   const bool is_old = directory_.ReadFileAge(fork_id, file.name) >= kMinOrphanAge;
-  return ReconcileSurplusReplica(context_.hosts, host_name,
-                                 DescribeListedResult(client, result, stop_token), is_old,
-                                 [&](const std::string& old_name) {
-                                   return ReplicaPlacement(context_.etcd, client, stop_token)
-                                       .ReplaceHost(result, old_name, host_name);
-                                 });
+  return ReconcileSurplusReplica(
+      context_.hosts, host_name, DescribeListedResult(client, result, stop_token), is_old,
+      [&](const std::string& old_name) {
+        return ReplicaPlacement(context_.etcd, client, stop_token)
+            .ReplaceHost(result, old_name, {.host_name = host_name, .allows_drain = true});
+      });
 }
 
 absl::Status DiskAudit::CheckReplica(const ReplicaEntry& entry, bool should_verify,

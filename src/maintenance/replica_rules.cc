@@ -57,6 +57,16 @@ absl::StatusOr<bool> ReconcileSurplusReplica(HostDirectory& hosts,
   return false;
 }
 
+absl::Status DeleteUnlistedReplica(const DataDirectory& directory, const std::string& fork_id,
+                                   const std::string& file_name,
+                                   absl::FunctionRef<absl::StatusOr<bool>()> is_obsolete,
+                                   absl::FunctionRef<absl::StatusOr<bool>()> fence_listing) {
+  return directory.DeleteFileIf(fork_id, file_name, [&] {
+    const absl::StatusOr<bool> should_delete = is_obsolete();
+    return should_delete.value_or(false) ? fence_listing() : should_delete;
+  });
+}
+
 absl::Status CheckFileIsMovable(HostDirectory& hosts, const ListedFile& file,
                                 const std::string& removal_command) {
   std::vector<std::string> down_names;

@@ -48,6 +48,16 @@ absl::StatusOr<bool> ReconcileSurplusReplica(HostDirectory& hosts,
                                              const ListedFile& file, bool is_old,
                                              ReplicaLister list_this_host);
 
+// Deletes this host's copy of a file if `is_obsolete` and then `fence_listing` return true. The
+// latter returns false if etcd lists this host. Otherwise it changes the revision that each write
+// which would list this host compares. Such a writer reads that revision, and then writes or
+// verifies the copy, which cancels this call. So either its write fails or the copy stays, however
+// long it stalls.
+absl::Status DeleteUnlistedReplica(const DataDirectory& directory, const std::string& fork_id,
+                                   const std::string& file_name,
+                                   absl::FunctionRef<absl::StatusOr<bool>()> is_obsolete,
+                                   absl::FunctionRef<absl::StatusOr<bool>()> fence_listing);
+
 // Returns DataLoss, with `removal_command` in its message, if one host of `file` is down and the
 // other one reports its replica as missing or corrupt. No drain can then move the file.
 absl::Status CheckFileIsMovable(HostDirectory& hosts, const ListedFile& file,

@@ -211,14 +211,17 @@ absl::StatusOr<proto::ResultRecord> ReplicaWriter::CommitReplica() {
 absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
                                proto::VerifyReplicaRequest::Mode mode,
                                const ChunkConsumer& on_progress) {
+  const std::string& fork_id = result.key().fork_id();
+  const std::string file_name =
+      GetReplicaFileName(result.key().clone_id(), result.record().digest());
+  FF_RETURN_IF_ERROR(CheckIsResponsive(directory));  // A hung publication blocks the next call.
+  directory.CancelDeletion(fork_id, file_name);  // In each mode, the caller relies on the replica.
   const bool reads_chunks = mode == proto::VerifyReplicaRequest::CONFIRM_AND_READ;
   FF_RETURN_IF_ERROR(ReadReplicaFile(directory, result, 0,
                                      reads_chunks ? result.record().size_bytes() : 0,
                                      [&](EncodedChunk) { return on_progress({}); }));
   if (mode == proto::VerifyReplicaRequest::CHECK_HEADER) return absl::OkStatus();
-  return directory.ConfirmFile(
-      result.key().fork_id(),
-      GetReplicaFileName(result.key().clone_id(), result.record().digest()));
+  return directory.ConfirmFile(fork_id, file_name);
 }
 
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,

@@ -32,7 +32,8 @@ absl::Status ReplicaPlacement::AvoidDrainingHosts(proto::ResultReference& result
         const bool is_draining,
         HostCatalog(store_.GetEtcdClient()).IsDraining(host_name, Clock::now() + kStoreTimeout));
     if (!is_draining) continue;
-    host_name = CopyToTarget(result, host_name, MoveReason::kDrain).value_or(host_name);
+    const absl::StatusOr<MoveTarget> target = CopyToTarget(result, host_name, MoveReason::kDrain);
+    if (target.ok()) host_name = target->host_name;
   }
   return absl::OkStatus();
 }
@@ -100,14 +101,14 @@ absl::StatusOr<std::vector<proto::HostRecord>> ReplicaPlacement::ListTargets(
   return hosts;
 }
 
-absl::StatusOr<std::string> ReplicaPlacement::CopyToTarget(const proto::ResultReference& result,
-                                                           const std::string& host_name,
-                                                           MoveReason reason) {
+absl::StatusOr<MoveTarget> ReplicaPlacement::CopyToTarget(const proto::ResultReference& result,
+                                                          const std::string& host_name,
+                                                          MoveReason reason) {
   FF_ASSIGN_OR_RETURN(const auto targets, ListTargets(result.record(), host_name, reason));
   absl::Status status;
   for (const proto::HostRecord& target : targets) {
     status = client_.CopyReplica(target.host(), result, stop_token_);
-    if (status.ok()) return target.host().name();
+    if (status.ok()) return MoveTarget{target.host().name(), target.is_draining()};
     if (absl::IsDataLoss(status) || stop_token_.stop_requested()) break;
   }
   return status;
@@ -115,43 +116,64 @@ absl::StatusOr<std::string> ReplicaPlacement::CopyToTarget(const proto::ResultRe
 
 absl::Status ReplicaPlacement::MoveReplica(const proto::ResultReference& result,
                                            const std::string& host_name, MoveReason reason) {
-  const absl::StatusOr<std::string> target_name = CopyToTarget(result, host_name, reason);
-  if (target_name.ok()) return ReplaceHost(result, host_name, *target_name);
-  const absl::Status& status = target_name.status();
+  const absl::StatusOr<MoveTarget> target = CopyToTarget(result, host_name, reason);
+  if (target.ok()) return ReplaceHost(result, host_name, *target);
+  const absl::Status& status = target.status();
   // The entry of a result that no host has any more must not keep a drain waiting.
   if (reason == MoveReason::kDrain && absl::IsDataLoss(status) &&
       absl::IsDataLoss(client_.VerifyReplica(
           host_name, result, proto::VerifyReplicaRequest::CONFIRM_AND_READ, stop_token_))) {
     FF_ASSIGN_OR_RETURN(const auto targets, ListTargets(result.record(), host_name, reason));
-    ReplaceHost(result, host_name, targets.front().host().name()).IgnoreError();
+    ReplaceHost(result, host_name, {.host_name = targets.front().host().name(), .has_copy = false})
+        .IgnoreError();
   }
   return AddContext(status,
                     absl::StrFormat("fork_id=%s clone_id=%d cannot move the replica on %s",
                                     result.key().fork_id(), result.key().clone_id(), host_name));
 }
 
+absl::StatusOr<std::optional<etcd::Comparison>> ReplicaPlacement::CheckTarget(
+    const proto::ResultReference& result, const MoveTarget& target) const {
+  if (!target.has_copy) return std::nullopt;
+  // A confirmation would wait for an fsync, which a busy disk can delay beyond the call's timeout.
+  const absl::Status status = client_.VerifyReplica(
+      target.host_name, result, proto::VerifyReplicaRequest::CHECK_HEADER, stop_token_);
+  if (!absl::IsUnimplemented(status)) {  // A daemon before 0.5 lacks the call.
+    FF_RETURN_IF_ERROR(AddContext(status, "cannot verify the new copy on " + target.host_name));
+  }
+  if (target.allows_drain) return std::nullopt;
+  FF_ASSIGN_OR_RETURN(etcd::Comparison condition,
+                      HostCatalog(store_.GetEtcdClient())
+                          .RequireNoDrain(target.host_name, Clock::now() + kStoreTimeout));
+  return std::optional(std::move(condition));
+}
+
 absl::Status ReplicaPlacement::ReplaceHost(const proto::ResultReference& result,
-                                           const std::string& old_name,
-                                           const std::string& new_name) {
+                                           const std::string& old_name, const MoveTarget& target) {
   const proto::CloneKey& key = result.key();
+  const std::string& new_name = target.host_name;
   auto new_names = result.record().replica_hosts();
   std::ranges::replace(new_names, old_name, new_name);
-  const auto replace_hosts = [&](const proto::ForkRecord&,
-                                 proto::MemberRecord& clone) -> absl::StatusOr<bool> {
-    if (std::ranges::equal(clone.result().replica_hosts(), new_names)) return false;
+  while (true) {
+    FF_ASSIGN_OR_RETURN(ForkState state, store_.ReadMember(key.fork_id(), key.clone_id(),
+                                                           Clock::now() + kStoreTimeout));
+    proto::MemberRecord& clone = state.members[key.clone_id()];
+    if (std::ranges::equal(clone.result().replica_hosts(), new_names)) break;
     if (!std::ranges::equal(clone.result().replica_hosts(), result.record().replica_hosts())) {
       return absl::AbortedError("another host has moved a replica of the result");
     }
     *clone.mutable_result()->mutable_replica_hosts() = new_names;
-    return true;
-  };
-  FF_RETURN_IF_ERROR(
-      store_
-          .UpdateMember(key.fork_id(), key.clone_id(), replace_hosts, Clock::now() + kStoreTimeout)
-          .status());
+    FF_ASSIGN_OR_RETURN(const auto condition, CheckTarget(result, target));
+    const auto revision = store_.WriteMember(
+        key.fork_id(), key.clone_id(), clone, state.member_revisions[key.clone_id()],
+        state.record_revision, Clock::now() + kStoreTimeout, condition);
+    if (absl::IsAborted(revision.status())) continue;
+    FF_RETURN_IF_ERROR(revision.status());
+    break;
+  }
   spdlog::info("fork_id={} clone_id={} replica moved from {} to {}", key.fork_id(), key.clone_id(),
                old_name, new_name);
-  // A host that has lost the file since the copy learns of that here, and restores it.
+  // A host that has lost the file since that check learns of that here, and restores it.
   const absl::Status status =
       client_.VerifyReplica(new_name, result, proto::VerifyReplicaRequest::CONFIRM, stop_token_);
   // A daemon before 0.5 confirms it in its next audit.

@@ -1,6 +1,7 @@
 // Changes of the hosts that the ledger lists for a result.
 #pragma once
 
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -10,6 +11,14 @@
 namespace flockfork {
 
 bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_name);
+
+// The host that a move lists.
+struct MoveTarget {
+  std::string host_name;
+  // Whether it was draining when it was chosen. The drain of any other target may have returned.
+  bool allows_drain = false;
+  bool has_copy = true;  // False only for a file that no host has any more.
+};
 
 // The ledger changes only if it still lists the hosts of `result`. Otherwise the error is Aborted.
 class ReplicaPlacement {
@@ -32,13 +41,19 @@ class ReplicaPlacement {
   absl::Status MoveReplica(const proto::ResultReference& result, const std::string& host_name,
                            MoveReason reason);
 
-  // Lists `new_name`, which has the file, in place of `old_name`, and confirms its replica.
+  // Lists `target` in place of `old_name`, and confirms its replica.
   absl::Status ReplaceHost(const proto::ResultReference& result, const std::string& old_name,
-                           const std::string& new_name);
+                           const MoveTarget& target);
 
-  // The first step of MoveReplica. Returns the name of the host that has taken the copy.
-  absl::StatusOr<std::string> CopyToTarget(const proto::ResultReference& result,
-                                           const std::string& host_name, MoveReason reason);
+  // Runs between the read of a record and the compare-and-swap that lists `target`, which must also
+  // require the returned comparison. Fails unless `target` still has its copy. No audit deletes
+  // that copy while the write can succeed; see DeleteUnlistedReplica.
+  absl::StatusOr<std::optional<etcd::Comparison>> CheckTarget(const proto::ResultReference& result,
+                                                              const MoveTarget& target) const;
+
+  // The first step of MoveReplica. Returns the host that has taken the copy.
+  absl::StatusOr<MoveTarget> CopyToTarget(const proto::ResultReference& result,
+                                          const std::string& host_name, MoveReason reason);
 
  private:
   absl::StatusOr<std::vector<proto::HostRecord>> ListTargets(const proto::ResultRecord& record,

@@ -49,6 +49,12 @@ struct HostCatalog::HostEntries {
     return request;
   }
 
+  absl::StatusOr<bool> IsDraining() const {
+    if (known.mod_revision() == 0) return false;
+    FF_ASSIGN_OR_RETURN(const auto record, DecodeRecord<proto::HostRecord>(known));
+    return record.is_draining();
+  }
+
   etcd::KeyValue known;
   etcd::KeyValue live;
 };
@@ -142,9 +148,15 @@ absl::StatusOr<std::vector<KnownHost>> HostCatalog::ListHosts(TimePoint deadline
 
 absl::StatusOr<bool> HostCatalog::IsDraining(const std::string& host_name, TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
-  if (entries.known.mod_revision() == 0) return false;
-  FF_ASSIGN_OR_RETURN(const auto record, DecodeRecord<proto::HostRecord>(entries.known));
-  return record.is_draining();
+  return entries.IsDraining();
+}
+
+absl::StatusOr<etcd::Comparison> HostCatalog::RequireNoDrain(const std::string& host_name,
+                                                             TimePoint deadline) {
+  FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
+  FF_ASSIGN_OR_RETURN(const bool is_draining, entries.IsDraining());
+  if (is_draining) return absl::AbortedError(absl::StrCat("host ", host_name, " is draining"));
+  return RequireRevision(kKnownHostPrefix + host_name, entries.known.mod_revision());
 }
 
 absl::Status HostCatalog::SetDraining(const std::string& host_name, bool is_draining,

@@ -36,6 +36,8 @@ class HostCatalog {
   absl::StatusOr<proto::HostReference> FindHost(const std::string& host_name, TimePoint deadline);
   absl::StatusOr<int64_t> CountLiveHosts(TimePoint deadline);
   absl::StatusOr<bool> IsDraining(const std::string& host_name, TimePoint deadline);
+  // Returns a comparison that fails once a drain of the host has started, or Aborted if one has.
+  absl::StatusOr<etcd::Comparison> RequireNoDrain(const std::string& host_name, TimePoint deadline);
   // Works whether the host is up or down.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
   // Removes a host that is down from the listing.

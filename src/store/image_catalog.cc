@@ -76,13 +76,16 @@ absl::StatusOr<std::vector<ImageCatalog::Entry>> ImageCatalog::ListEntries(TimeP
   return entries;
 }
 
-absl::Status ImageCatalog::UpdateRecord(const Entry& entry, TimePoint deadline) {
+absl::Status ImageCatalog::UpdateRecord(const Entry& entry, TimePoint deadline,
+                                        const std::optional<etcd::Comparison>& condition) {
   const std::string& image_id = entry.record.image_id();
   const std::string key = kRecordPrefix + image_id;
-  FF_ASSIGN_OR_RETURN(const bool is_written,
-                      RunOperationIf(etcd_, RequireRevision(key, entry.revision),
-                                     MakeRecordPut(key, entry.record), deadline));
-  if (is_written) return absl::OkStatus();
+  etcd::TxnRequest request;
+  *request.add_comparisons() = RequireRevision(key, entry.revision);
+  if (condition) *request.add_comparisons() = *condition;
+  *request.add_on_success() = MakeRecordPut(key, entry.record);
+  FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
+  if (result.response.succeeded()) return absl::OkStatus();
   // An earlier try of the same write can have changed the revision.
   FF_ASSIGN_OR_RETURN(const Entry current, ReadEntry(image_id, deadline));
   if (EncodeRecord(current.record) == EncodeRecord(entry.record)) return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,8 +36,9 @@ class ImageCatalog {
   absl::StatusOr<Entry> ReadEntry(const std::string& image_id, TimePoint deadline);
   // Omits corrupt records.
   absl::StatusOr<std::vector<Entry>> ListEntries(TimePoint deadline);
-  // Returns Aborted unless the record still has the revision of `entry`.
-  absl::Status UpdateRecord(const Entry& entry, TimePoint deadline);
+  // Returns Aborted unless the record still has the revision of `entry` and `condition` holds.
+  absl::Status UpdateRecord(const Entry& entry, TimePoint deadline,
+                            const std::optional<etcd::Comparison>& condition = std::nullopt);
   // Returns whether the image is gone.
   absl::StatusOr<bool> DeleteImageIfUnpinned(const std::string& image_id, TimePoint deadline);
   // Tells a recent deletion from the loss of a record in a restore of etcd.

@@ -13,6 +13,7 @@ from stored_data import (
     QUEUE_HOST,
     SCRIPT,
     SPARES,
+    STORES,
     back_up_etcd,
     backdate_replicas,
     create_stored_data,
@@ -302,3 +303,56 @@ def test_image_moves_while_its_record_changes(data):
 
     wait_until(rewrite_record, timeout_seconds=120)
     assert drain.returncode == 0
+
+
+def test_audit_fences_a_delayed_listing_before_it_deletes_a_copy(data):
+    pool = data.pool
+    keys = [f"/flockfork/forks/{data.fork_id}/members/1"]
+    keys += list_keys(pool, "/flockfork/stored-images/records/")
+    keys += list_keys(pool, "/flockfork/job-service/files/")
+    assert len(keys) == 5
+    entries = {key: read_entries(pool, key)[0] for key in keys}
+
+    # The state after the first step of a move of each file, whose write to etcd is still under way.
+    pool.inject_fault("host2", "kill")
+    paths = [pool.get_data_directory("host2") / name for name in data.contents]
+    for path, content in zip(paths, data.contents.values()):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+    backdate_replicas(pool)
+    pool.inject_fault("host2", "restart")
+    wait_until(lambda: not any(path.exists() for path in paths))
+    for key, entry in entries.items():
+        assert read_entries(pool, key)[0]["mod_revision"] > entry["mod_revision"], key
+
+
+@pytest.mark.parametrize("event", ["deletion", "drain"])
+def test_move_of_an_image_checks_its_target_after_the_copy(create_pool, event):
+    pool = create_pool(3)
+    pool.run_command("drain", "host2")
+    script = "import os, sys; ballast = os.urandom(4 << 20); open(sys.argv[1]).read()"
+    pool.run_command("serve", "index", "--detach", "--", sys.executable, "-c", script, "{}")
+    target_directory = pool.get_data_directory("host2")
+    pool.set_link("host2", link_mbit=4)
+    pool.run_command("drain", "host2", "--cancel")
+    pool.run_command("drain", "host1", "--no-wait")
+    wait_until(lambda: any(target_directory.glob("temporary/*")))
+
+    if event == "drain":
+        pool.run_command("drain", "host2", "--no-wait")
+        pool.set_link("host2", link_mbit=0)
+    else:
+        pool.inject_fault(",".join(STORES), "pause")  # The move stalls after its copy.
+        pool.set_link("host2", link_mbit=0)
+        wait_until(lambda: list(target_directory.glob(FILE_PATTERNS["image"])))[0].unlink()
+        pool.inject_fault(",".join(STORES), "resume")
+
+    def find_outcome():
+        logs = "".join(pool.read_daemon_log(host) for host in (*HOLDERS, "host2"))
+        return re.search("replica moved from host1 to host2|host host2 is draining", logs)
+
+    if event == "drain":
+        assert wait_until(find_outcome)[0] == "host host2 is draining"
+    else:
+        wait_until(find_outcome)
+        assert any(target_directory.glob(FILE_PATTERNS["image"]))

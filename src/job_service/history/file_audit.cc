@@ -37,13 +37,13 @@ absl::StatusOr<bool> ReconcileUnlistedReplica(const HostContext& context, const 
   const bool is_old =
       context.data_directory.ReadFileAge(kJobReplicasId, name) > kReplicaListingTimeout;
   JobStore store(context.etcd);
+  // It is read first, because the transaction that lists a new segment deletes it.
+  FF_ASSIGN_OR_RETURN(const etcd::KeyValue tombstone,
+                      store.ReadKey(kTombstonePrefix + GetFileOwnerName(name), GetEtcdDeadline()));
   FF_ASSIGN_OR_RETURN(const etcd::KeyValue entry,
                       store.ReadKey(kReplicatedFilePrefix + name, GetEtcdDeadline()));
   if (entry.mod_revision() == 0) {
     if (!is_old || !IsSegmentName(name)) return is_old;
-    FF_ASSIGN_OR_RETURN(
-        const etcd::KeyValue tombstone,
-        store.ReadKey(kTombstonePrefix + GetFileOwnerName(name), GetEtcdDeadline()));
     if (tombstone.mod_revision() != 0) return true;
     FF_RETURN_IF_ERROR(QuarantineReplica(context.data_directory, kJobReplicasId, name));
     return false;
@@ -62,6 +62,26 @@ absl::StatusOr<bool> ReconcileUnlistedReplica(const HostContext& context, const 
   };
   return ReconcileSurplusReplica(context.hosts, host_name, files.DescribeFile(file), is_old,
                                  list_this_host);
+}
+
+// For DeleteUnlistedReplica. A move compares the revision of the listing, and the first listing of
+// a segment or of credentials compares that of kHistoryVersionKey.
+absl::StatusOr<bool> FenceListing(const HostContext& context, const std::string& name) {
+  const std::string key = kReplicatedFilePrefix + name;
+  while (true) {
+    FF_ASSIGN_OR_RETURN(const etcd::KeyValue entry,
+                        JobStore(context.etcd).ReadKey(key, GetEtcdDeadline()));
+    etcd::Operation put = MakePut(kHistoryVersionKey, "");
+    if (entry.mod_revision() != 0) {
+      FF_ASSIGN_OR_RETURN(const auto file, DecodeRecord<proto::ReplicatedFile>(entry));
+      if (HasReplicaOn(file, context.GetHostName())) return false;
+      put = MakeRecordPut(key, file);
+    }
+    FF_ASSIGN_OR_RETURN(const bool is_written,
+                        RunOperationIf(context.etcd, RequireRevision(key, entry.mod_revision()),
+                                       std::move(put), GetEtcdDeadline()));
+    if (is_written) return true;
+  }
 }
 
 // After a further restore of etcd, from a newer backup.
@@ -89,8 +109,10 @@ absl::Status AuditReplicatedFiles(const HostContext& context) {
     const auto file = DecodeRecord<proto::ReplicatedFile>(entries[index]);
     if (file.ok() && HasReplicaOn(*file, context.GetHostName())) continue;
     const std::string& name = files[index].name;
-    status.Update(context.data_directory.DeleteFileIf(
-        kJobReplicasId, name, [&] { return ReconcileUnlistedReplica(context, name); }));
+    status.Update(DeleteUnlistedReplica(
+        context.data_directory, kJobReplicasId, name,
+        [&] { return ReconcileUnlistedReplica(context, name); },
+        [&] { return FenceListing(context, name); }));
     if (Clock::now() >= deadline) {
       return absl::DeadlineExceededError("the next audit continues with the unlisted replicas");
     }

@@ -211,6 +211,25 @@ TEST_F(JobHistoryTest, FileIsNotListedOnAHostWhoseDrainHasStartedSinceItsWrite) 
       GetValue(etcd_.GetClient().RunTransaction(request, GetTestDeadline())).response.succeeded());
 }
 
+TEST_F(JobHistoryTest, StalledFirstListingFailsOnceAnAuditHasDeletedItsCopy) {
+  const std::filesystem::path path = directory_.GetPath() / "host0" / kJobReplicasId;
+  create_directory(path);
+  GetValue(RunOperations(etcd_.GetClient(),
+                         {MakePut(absl::StrCat(kTombstonePrefix, "history-new"), "")},
+                         GetTestDeadline()));
+  for (const std::string name : {"j.spec", "history-new.logs"}) {
+    const etcd::KeyValue version =
+        GetValue(JobStore(etcd_.GetClient()).ReadKey(kHistoryVersionKey, GetTestDeadline()));
+    ASSERT_OK(WriteTextFile(path / name, "content"));
+    last_write_time(path / name, std::chrono::file_clock::now() - 2 * kReplicaListingTimeout);
+    ASSERT_OK(AuditReplicatedFiles(context_));
+    ASSERT_FALSE(exists(path / name));
+    EXPECT_FALSE(GetValue(RunOperationIf(
+        etcd_.GetClient(), RequireRevision(kHistoryVersionKey, version.mod_revision()),
+        MakePut(kReplicatedFilePrefix + name, ""), GetTestDeadline())));
+  }
+}
+
 TEST_F(JobHistoryTest, AuditDeletesOnlyCredentialsAndSegmentsWithATombstone) {
   const std::filesystem::path path = directory_.GetPath() / "host0" / kJobReplicasId;
   create_directory(path);
