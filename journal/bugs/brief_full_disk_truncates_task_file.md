@@ -24,6 +24,7 @@ A file system for each task was rejected: the task can fill that as briefly.
 
 The count does not name the file system. So an attempt also fails after such an error on a shared one or `/dev/full`: always for a call on a path, and for a call on a descriptor if the process has private files.
 That regression is open (`handled_enospc_fails_job.sh`, from a reviewer, a model), and the wrong answer was worse. A sample of the event has the descriptor's number, but that can be closed before the daemon reads it.
+Ignoring the count while the disk has room would bring back the brief fill and the quota. A probe on the overlay's own write function would name the file system, but needs kprobes with a filter or BPF, and was not built.
 The same reviewer showed that programs probe for room with `fallocate`, which is therefore not counted.
 
 **Open.** Only samples show a short count that is never followed by another write, in a process without the shim (`raw_short_write_truncates_task_file.sh`), and the results of io_uring. A filter cannot compare a result with an

@@ -38,3 +38,7 @@ append therefore still costs the running attempts one restart.
 threshold, and delay every fork with such files. The third attempt was undone for `recent_lock_file_excludes_no_clone.sh`,
 `recent_database_loses_its_locks.sh`, `recent_input_fails_file_system_calls.sh` and
 `overwritten_input_is_reported_as_lost_source.sh`.
+
+**Attempt without the limit.** A build hashed all open files. `append_to_second_input_fails_clone.sh` and `append_to_unhashed_input_fails_all_attempts.sh` passed, and `closed_input_file_fails_clone.sh` did not.
+A fork with an open, cached and sparse file of 3 GiB took 0.24 and 0.27 s instead of 0.05 and 0.06 s. It was dropped: the time limit of the hashing would become the threshold, so the
+outcome would depend on the load, and each fork with an open file of reads would spend all of that time.

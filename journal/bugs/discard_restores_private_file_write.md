@@ -27,3 +27,7 @@ the old code.
 **Review.** `discard_restores_write_to_dontfork_file_mapping.sh` (area `review_paging`) showed that the snapshot's page map
 lacks `MADV_DONTFORK` memory. The capture now reads that part from the paused parent, and `reverted_file_page.c` has the
 case. A range of `ff_mark_scratch` stays zero after a discard. `reverted_data_page.c` checks the failure of the attempt.
+
+**Attempt for data segments** (`discarded_file_page_fails_clone`). A build kept the file's bytes for programs and libraries too, and the script passed. It was dropped without a run of the other tests.
+Every fork would copy and send those pages for a discard that almost no program makes, and relocations would use the 16 MiB before data files do, which could fail discards that work now.
+Nested forks and pages beyond that limit would still fail.

@@ -34,3 +34,6 @@ ordinary result on a pipe is partial too, and a further call could block. The ex
 
 A reviewer's (a model's) `python_map_shortens_transfers_with_flags` showed that the list of accepted flags was too short, which for `MSG_EOR` was a regression.
 The test now has that flag and `MSG_CMSG_CLOEXEC`. `pwritev2` at the file's offset continues too.
+
+**Control buffers** (`fork_shortens_blocked_recvmsg`, open). Without the buffer's size, the trampoline could only continue with no buffer. In a trial outside the daemon, such a call took the data and dropped the
+descriptor that came with it, leaving only `MSG_CTRUNC`. That loss is worse than a partial count. A wrapper of `recvmsg` could save the size, but not in Python, which loads `libflockfork` with `dlopen`. Neither was built.

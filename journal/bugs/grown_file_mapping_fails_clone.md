@@ -10,3 +10,6 @@ Found by a model that read the documents; `grown_file_mapping_fails_clone.sh` sh
 from which the pager could learn the file offset of a new page.
 
 **Test.** The script, as an expected failure.
+
+Two changes to the `mremap` of `libflockfork` were rejected by reading. Refusing the growth would fail programs that grow a mapping and never read the new part. Mapping the file by its path
+needs the path and offset, which a clone's mapping lacks, and could give bytes from after the fork.

@@ -15,3 +15,6 @@ Found by a model that read the documents: `remove_advice_fails_on_paged_shared_m
 sparse object. Skipping absent pages would keep unfetched or swapped bytes. So a process may allocate 64 MiB in that way, and
 then gets `EPERM` again. That remainder is open, and the expected failure shows it.
 `tests/state/sparse_shared_removal.c` checks the limit, and failed with it lifted.
+
+Two more designs were rejected by reading. Replacing the range with a new memfd would separate it from the `fork(2)` children that share it. Without the seal, the pager gets one event for
+`MADV_REMOVE` and `MADV_DONTNEED`, and a child that has not seen that event would fill the hole with the image's old bytes.

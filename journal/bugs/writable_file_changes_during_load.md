@@ -21,3 +21,6 @@ now gets its jobs refused, as if another process had.
 
 **Open** for a file that the program may have written too, which includes the uses above, a stream that is open at the fork point, `O_NOFOLLOW` and a helper without the shim: `written_file_changes_during_load.sh`.
 A version does not name its writer. fanotify does, but only to root, and not for another client of a file server.
+
+One design is left, and was not built: the shim could record the version before and after each write of its own, and take any other version for a foreign change. It would refuse a program that also writes
+the file in a way that the shim does not see, and one whose file server sets the time when it later receives the write.
