@@ -4,6 +4,7 @@
 #include <array>
 
 #include "genomics/alignments/task_header.h"
+#include "genomics/reads/sam_header_line.h"
 
 namespace flockfork {
 namespace {
@@ -45,6 +46,11 @@ absl::Status OutputMerger::AppendTaskOutput(std::string_view text) {
   if (!output_header_.has_value()) {
     output_header_ = std::move(header);
     return write_(text);
+  }
+  if (!header_line_count_.has_value() && StartsWithSamHeaderLine(header) && body.starts_with('@')) {
+    return absl::FailedPreconditionError(
+        "the program's SAM header has a line that does not start with @HD, @SQ, @RG, @PG or @CO "
+        "and a tab, so its end is unknown; correct that line, or pass --header-lines");
   }
   FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, header));
   return write_(body);

@@ -38,6 +38,16 @@ TEST(OutputMergerTest, WritesOneHeaderWhereverTheForkSplitsIt) {
   }
 }
 
+TEST(OutputMergerTest, RefusesHeaderWithMalformedLine) {
+  for (const std::string line : {"@CO lane 1\n", "@XY\tz\n", "@comment\n"}) {
+    const std::string header = "@SQ\tSN:a\n" + line + "@PG\tID:x\n";
+    const std::vector<std::string> outputs = {header + "r1\t0\n", header + "r2\t0\n"};
+    EXPECT_THAT(MergeOutputs("", outputs).status().ToString(),
+                testing::HasSubstr("--header-lines"));
+    EXPECT_EQ(MergeOutputs("", outputs, 3).value(), header + "r1\t0\nr2\t0\n");
+  }
+}
+
 TEST(OutputMergerTest, KeepsFastqHeaders) {
   EXPECT_EQ(MergeOutputs("", {"@a\nA\n+\nI\n", "@HD1\nC\n+\nI\n"}).value(),
             "@a\nA\n+\nI\n@HD1\nC\n+\nI\n");

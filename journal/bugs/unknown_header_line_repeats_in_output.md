@@ -1,0 +1,14 @@
+# A malformed header line repeated among the records
+
+Found by a tester (a model), area `clients`. Script: `unknown_header_line_repeats_in_output`.
+
+**Symptom.** With `bwa mem -H '@CO lane 1'`, that line and the `@PG` line after it appeared once for each task.
+
+**Cause.** The header ended at the first line without a known tag and a tab.
+
+**Fix.** `OutputMerger` refuses to merge a task whose SAM header is followed by a line with `@`, which no valid record starts with.
+Accepting further tags was rejected, since FASTQ output can start with any. A rule for `-H` in the profile would miss header files and other programs.
+
+**Cost.** Reads whose names start with `@` can fail a job with SAM output, unless it has `--header-lines`.
+
+**Test.** `RefusesHeaderWithMalformedLine`. It fails without the check (seen).
