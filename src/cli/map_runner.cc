@@ -12,6 +12,7 @@
 #include "map/collection/collection_directory.h"
 #include "map/detached/shared_paths.h"
 #include "map/detached/submission.h"
+#include "map/executable_file.h"
 #include "map/job/direct_access.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
@@ -148,7 +149,8 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> CreateDetachedParent(const MapArgu
   FF_ASSIGN_OR_RETURN(
       const proto::ProgramDescription description,
       MakeOutageRetry(arguments).RunCall([&] { return parent->WaitForForkPoint(); }));
-  if (description.has_wrapper() && !IsKnownProgram(program.command[0], program.profile_options)) {
+  const std::string path = FindExecutable(program.command[0].c_str(), /*searches_path=*/true);
+  if (description.has_wrapper() && !IsKnownProgram(path, program.profile_options)) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "--detach is refused, because the wrapper %s could not continue after the program; start "
         "the program itself or with `exec`, or use `flockfork serve --detach` if the wrapper need "

@@ -65,6 +65,17 @@ def test_program_without_shim_is_refused(shared_pool, tmp_path, program, step):
     assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
 
 
+def test_script_with_an_aligners_prefix_gets_no_single_lane(shared_pool, tmp_path):
+    script_path = tmp_path / "STAR_align.sh"
+    script_path.write_text('#!/bin/sh\nbusybox wc "$1" >count; cat "$1"\n')
+    script_path.chmod(0o755)
+    job = MapJob(tmp_path, [str(script_path), "{}"], READS)
+    job.input_names = ["reads1," + shutil.copy(tmp_path / "reads1", f"{tmp_path}/second_lane")]
+    arguments = job.format_arguments("--allow-split-dependence", "--max-attempts=1")
+    result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+    assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
+
+
 @pytest.mark.parametrize("step, expected_status", [("busybox md5sum $0", 1), ("test -f $0", 0)])
 def test_static_shell_can_only_pass_the_path_on(shared_pool, tmp_path, step, expected_status):
     command = ["busybox", "sh", "-c", f"{step}; /bin/cat $0; true", "{}"]

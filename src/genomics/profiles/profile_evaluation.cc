@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -144,7 +145,12 @@ std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> com
 
 bool IsKnownProgram(const std::string& path, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfileOfPath(path, options);
-  return !profile.split_safe_commands.empty() || !profile.child_process_names.empty();
+  if (!profile.child_process_names.empty()) return true;
+  // A wildcard is for the builds of a program, such as STAR-avx2, and not for STAR_align.sh.
+  const std::string exact_pattern = absl::StrReplaceAll(profile.process_pattern, {{"*", ""}});
+  return !profile.split_safe_commands.empty() &&
+         (!IsScriptFile(path) ||
+          MatchesGlob(exact_pattern, std::filesystem::path(path).filename()));
 }
 
 bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,

@@ -28,7 +28,8 @@ struct ProfileOptions {
 std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> command,
                                                     const ProfileOptions& options);
 
-// Returns whether a profile describes the commands of the program `path`, or the programs it wraps.
+// Returns whether a profile describes the commands of the executable file `path`, or the programs
+// that it wraps.
 bool IsKnownProgram(const std::string& path, const ProfileOptions& options);
 
 // Returns whether `command` might select a decoder by the suffix of the input's `path`.

@@ -12,6 +12,7 @@
 #include "genomics/alignments/bam_lane.h"
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/profiles/argument_pattern.h"
+#include "map/executable_file.h"
 #include "protocol/map/substitute_path.h"
 
 namespace flockfork {
@@ -124,7 +125,9 @@ absl::StatusOr<ExpandedCommand> ExpandCommand(const std::vector<std::string>& ar
           "both inputs are the file %s; give an interleaved file once", input_paths[0]));
     }
     // A script could pass the first of several lanes to a helper without the shim.
-    const bool hides_lanes = path != input_value && !IsKnownProgram(arguments.at(0), options);
+    const bool hides_lanes =
+        path != input_value &&
+        !IsKnownProgram(FindExecutable(arguments.at(0).c_str(), /*searches_path=*/true), options);
     if (repeats_first_input || hides_lanes || MaySelectDecoderBySuffix(arguments, path, options)) {
       path = GetSubstitutePath(path, command.inputs.size());
     }
