@@ -12,10 +12,21 @@ a `.bai` or `.csi` that is older than that rename. Each removal first renames th
 A reviewer (a model) showed that a single job lost its index on a mount whose rename copies the file. A file of the same size directly after the rename now counts as the job's own
 (`IndexPublicationTest.RenameThatCopiesTheOutputKeepsItsIndex`).
 
-A lock was rejected: a paused host would keep it, and on NFS it can be local to a host.
+A developer (a model) then reproduced that the wrong index stayed if either job was killed between its rename and its check. Before the index's rename, a job now leaves that file's inode and time in the
+staging directory. Whoever fences the job deletes an index with that identity from beside another output, and also completes the removal of earlier indexes.
 
-**Cost.** About five `statx` calls for each output.
+The rule of equal sizes took another job's BAM for the job's own if that arrived between the rename and the `statx`; a unit test shows it. It now applies only on FUSE and 9p, where a rename can copy.
 
-**Limits.** The wrong index is visible between its rename and the second check, and stays if that job's host is lost then. Without `RENAME_NOREPLACE` and links, a late index can replace the later job's, and both are then gone.
+| Rejected | Why |
+|---|---|
+| A lock | A paused host would keep it, and on NFS it can be local to a host |
+| The later job deletes the earlier one's staged index | It would list the output's directory in every commit. The earlier job can still publish both files between that listing and the later rename |
 
-**Test.** `test_index_belongs_to_the_later_commit`.
+No call renames two files at once, or one on a condition about another. So without a lock, some pause always shows the wrong pair.
+
+**Cost.** About five `statx` calls and a `statfs` for each output, and two `fsync` calls for an index.
+
+**Limits.** The wrong index is visible between its rename and the second check or the fence (`test_paused_job_shows_no_index_beside_a_later_output`), and stays if no host can reach the staging directory. On FUSE and 9p, a BAM of equal size
+still counts as the job's own. Without `RENAME_NOREPLACE` and links, a late index can replace the later job's, and both are then gone.
+
+**Test.** `test_index_belongs_to_the_later_commit`, `test_job_that_is_lost_after_a_rename_leaves_no_foreign_index` and `IndexPublicationTest.OtherOutputOfEqualSizeGetsNoIndex`.

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -61,8 +63,15 @@ absl::Status RemoveIndexIf(const fs::path& index_path,
 
 }  // namespace
 
-// On the mount of an object store, a rename copies the file, which keeps only its size.
-PublishedOutput InspectRenamedOutput(const fs::path& path, const struct statx& staged_status) {
+bool MayRenameCopyFiles(const fs::path& directory) {
+  struct statfs status {};
+  return statfs(directory.c_str(), &status) != 0 || status.f_type == FUSE_SUPER_MAGIC ||
+         status.f_type == V9FS_MAGIC;
+}
+
+PublishedOutput InspectRenamedOutput(const fs::path& path, const struct statx& staged_status,
+                                     bool may_be_copy) {
+  if (!may_be_copy) return {path, staged_status};
   const absl::StatusOr<struct statx> status = ReadCurrentStatus(path);
   const bool is_own = status.ok() && status->stx_size == staged_status.stx_size;
   return {path, is_own ? *status : staged_status};
@@ -72,9 +81,9 @@ absl::Status PublishIndexFile(const fs::path& staged_path, const fs::path& index
                               const PublishedOutput& output) {
   constexpr int kMaxAttemptCount = 8;
   FF_ASSIGN_OR_RETURN(const struct statx staged, ReadCurrentStatus(staged_path));
-  const auto is_own = [&staged](const struct statx& index) {
-    return index.stx_ino == staged.stx_ino &&
-           ToNanoseconds(index.stx_mtime) == ToNanoseconds(staged.stx_mtime);
+  const std::string version = FormatIndexVersion(staged);
+  const auto is_own = [&](const struct statx& index) {
+    return FormatIndexVersion(index) == version;
   };
   int error_number = EEXIST;
   for (int attempt = 0; attempt < kMaxAttemptCount && error_number == EEXIST; ++attempt) {
@@ -96,7 +105,16 @@ absl::Status PublishIndexFile(const fs::path& staged_path, const fs::path& index
   if (error_number == 0 && !SynchronizeDirectory(index_path.parent_path())) error_number = errno;
   FF_RETURN_IF_ERROR(
       absl::ErrnoToStatus(error_number, "cannot save output " + index_path.native()));
-  return IsReplaced(output) ? RemoveIndexIf(index_path, is_own) : absl::OkStatus();
+  return IsReplaced(output) ? WithdrawIndex(index_path, version) : absl::OkStatus();
+}
+
+std::string FormatIndexVersion(const struct statx& status) {
+  return absl::StrCat(status.stx_ino, "-", ToNanoseconds(status.stx_mtime));
+}
+
+absl::Status WithdrawIndex(const fs::path& index_path, const std::string& version) {
+  return RemoveIndexIf(
+      index_path, [&](const struct statx& index) { return FormatIndexVersion(index) == version; });
 }
 
 absl::Status RemoveEarlierIndex(const fs::path& index_path, const PublishedOutput& output) {

@@ -28,6 +28,7 @@ constexpr uint64_t kMaxPartBytes = uint64_t{4} << 30;
 // How long a fence waits for unfinished writes before it copies the file.
 constexpr Duration kWriterTimeout = 2s;
 constexpr Duration kLockPollInterval = 5ms;
+constexpr std::string_view kIndexMarkerPrefix = "renamed-index-";
 constexpr int kMaxRemovalAttempts = 3;
 constexpr int kMaxRestoreAttempts = 16;  // Exceeds the number of a file's indexes.
 
@@ -79,6 +80,7 @@ class SharedOutput final : public DestinationStorage {
   explicit SharedOutput(const proto::Destination& destination)
       : name_(destination.name()),
         epoch_(destination.epoch()),
+        has_index_(destination.has_index()),
         file_(destination.shared_file()),
         directory_(file_.staging_directory().path()) {}
 
@@ -141,15 +143,12 @@ class SharedOutput final : public DestinationStorage {
     const std::string backup_directory =
         GetBackupDirectory(ReadFileIdentity(file_.real_path()).first);
     if (mkdir(backup_directory.c_str(), S_IRWXU) != 0) return MakeWriteError();
+    const bool may_be_copy = MayRenameCopyFiles(directory_);
     FF_RETURN_IF_ERROR(
         ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths, backup_directory));
-    const PublishedOutput output = InspectRenamedOutput(file_.real_path(), status);
+    const PublishedOutput output = InspectRenamedOutput(file_.real_path(), status, may_be_copy);
     if (!index.suffix.empty()) FF_RETURN_IF_ERROR(PublishIndex(index_path, output));
-    // A concurrent job can have published one since ReplaceFile has looked.
-    for (const char* suffix : {".bai", ".csi"}) {
-      if (suffix == index.suffix) continue;
-      FF_RETURN_IF_ERROR(RemoveEarlierIndex(file_.given_path() + suffix, output));
-    }
+    FF_RETURN_IF_ERROR(RemoveOtherIndexes(index.suffix, output));
     RemoveDirectory().IgnoreError();
     return absl::OkStatus();
   }
@@ -175,7 +174,10 @@ class SharedOutput final : public DestinationStorage {
       RemoveDirectory().IgnoreError();
       return true;
     }
-    if (output.ok()) FF_RETURN_IF_ERROR(RestoreOldIndexes(output->stx_ino));
+    if (output.ok()) {
+      FF_RETURN_IF_ERROR(WithdrawOwnIndex());
+      FF_RETURN_IF_ERROR(RestoreOldIndexes(output->stx_ino));
+    }
     FF_RETURN_IF_ERROR(RemoveDirectory());
     return false;
   }
@@ -300,7 +302,7 @@ class SharedOutput final : public DestinationStorage {
   absl::Status PublishIndex(const std::filesystem::path& staged_path,
                             const PublishedOutput& output) const {
     const std::string path = file_.given_path() + staged_path.extension().native();
-    if (file_.given_path() == file_.real_path()) return PublishIndexFile(staged_path, path, output);
+    if (file_.given_path() == file_.real_path()) return RenameIndex(staged_path, path, output);
     // The link can be on another file system. A successor deletes the temporary file after it has
     // deleted the staged one.
     FF_ASSIGN_OR_RETURN(OutputFile index, OutputFile::CreateNew(path));
@@ -308,16 +310,60 @@ class SharedOutput final : public DestinationStorage {
     FF_ASSIGN_OR_RETURN(const std::string content, ReadTextFile(staged_path, SSIZE_MAX));
     FF_RETURN_IF_ERROR(index.Write(content));
     FF_ASSIGN_OR_RETURN(const PendingRename rename, index.StageCommit());
-    return PublishIndexFile(rename.temporary_path, rename.path, output);
+    return RenameIndex(rename.temporary_path, rename.path, output);
+  }
+
+  absl::Status RenameIndex(const std::filesystem::path& staged_path,
+                           const std::filesystem::path& path, const PublishedOutput& output) const {
+    FF_ASSIGN_OR_RETURN(const struct statx status, ReadCurrentStatus(staged_path));
+    const std::string marker_path =
+        absl::StrCat(directory_, "/", std::string(kIndexMarkerPrefix), FormatIndexVersion(status),
+                     path.extension().native());
+    // The output is published, so a full disk must not withhold its index.
+    if (CreateFile(marker_path, "")) SynchronizeDirectory(directory_);
+    return PublishIndexFile(staged_path, path, output);
+  }
+
+  // The controller can have ended between the rename of its index and its next check of the output.
+  absl::Status WithdrawOwnIndex() const {
+    std::error_code error;
+    for (const std::filesystem::path& path : ListEntries(directory_, error)) {
+      const std::string name = path.stem();
+      if (!name.starts_with(kIndexMarkerPrefix)) continue;
+      const std::string suffix = path.extension();
+      unlink((GetPath("index") + suffix).c_str());  // So that no rename follows the check.
+      FF_RETURN_IF_ERROR(
+          WithdrawIndex(file_.given_path() + suffix, name.substr(kIndexMarkerPrefix.size())));
+    }
+    return absl::OkStatus();
+  }
+
+  // A concurrent job can have published one since ReplaceFile has looked.
+  absl::Status RemoveOtherIndexes(const std::string& own_suffix,
+                                  const PublishedOutput& output) const {
+    for (const char* suffix : {".bai", ".csi"}) {
+      if (suffix == own_suffix) continue;
+      FF_RETURN_IF_ERROR(RemoveEarlierIndex(file_.given_path() + suffix, output));
+    }
+    return absl::OkStatus();
   }
 
   absl::Status FinishInterruptedCommit(const PublishedOutput& output) const {
     std::error_code error;
-    for (const std::filesystem::path& path : ListEntries(directory_, error)) {
-      if (!path.filename().native().starts_with("index.")) continue;
+    const std::vector<std::filesystem::path> paths = ListEntries(directory_, error);
+    std::string own_suffix;
+    for (const std::filesystem::path& path : paths) {
+      const bool is_index = path.filename().native().starts_with("index.");
+      if (is_index || path.filename().native().starts_with(kIndexMarkerPrefix))
+        own_suffix = path.extension();
+      if (!is_index) continue;
       const absl::Status status = PublishIndex(path, output);
       // Otherwise the controller has published it meanwhile.
       if (!status.ok() && !absl::IsNotFound(ReadCurrentStatus(path).status())) return status;
+    }
+    // Otherwise the controller has done so, and has begun to delete the directory.
+    if (has_index_ ? !own_suffix.empty() : !paths.empty()) {
+      FF_RETURN_IF_ERROR(RemoveOtherIndexes(own_suffix, output));
     }
     if (error) errno = error.value();
     return !error && SynchronizeDirectory(GetParentDirectory()) ? absl::OkStatus()
@@ -354,6 +400,7 @@ class SharedOutput final : public DestinationStorage {
 
   const std::string& name_;
   const uint64_t epoch_;
+  const bool has_index_;
   const proto::Destination::SharedFile& file_;
   const std::string& directory_;
 };

@@ -4,6 +4,7 @@
 //   writers.EPOCH  A file for each writer whose lock the controller may not see.
 //   copy.EPOCH     Replaces data.EPOCH if a writer does not finish.
 //   index.EPOCH    With its suffix: the index, during the commit.
+//   renamed-index-VERSION  With its suffix: identifies the index once it may have been renamed.
 //   old-INODE      The indexes of the earlier output, which has that inode, just before the rename.
 #pragma once
 

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from jobs.job_site import list_temporary_files, open_job_site
+from local_pool import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -42,3 +43,24 @@ def test_index_belongs_to_the_later_commit(site, is_sorted, is_other_sorted):
             expected_index = subprocess.check_output(["samtools", "index", "-o-", path])
             assert index_path.read_bytes() == expected_index, call
     assert process.wait(120) == 0 and call_index > is_sorted
+
+
+@pytest.mark.parametrize("is_sorted", [True, False])
+def test_job_that_is_lost_after_a_rename_leaves_no_foreign_index(site, is_sorted):
+    """The other job commits just before the rename of the index or, without one, of the output."""
+    sample, gate_path = site.create_gated_sample(".bam")
+    other_sample = site.create_sample(".bam")
+    path = other_sample.output_path = sample.output_path
+    sample.is_sorted, other_sample.is_sorted = is_sorted, not is_sorted
+    process = site.start_map("host0", sample, "--clone-hosts=host1")
+    job_id = site.wait_until_running(sample)["job_id"]
+    pattern = f"rename.* {path}.bai$" if is_sorted else f"rename.* {path}$"
+    assert site.stop_at_call(process.pid, gate_path, 0, pattern)[1]
+    site.run_map(other_sample)
+    gate_path.touch()
+    assert site.stop_at_call(process.pid, gate_path, 0, "fsync")[1]  # It continues the process.
+    process.kill()
+    site.run_command("wait", job_id, check=False)
+    wait_until(lambda: not list_temporary_files(sample))
+    assert (other_sample if is_sorted else sample).has_correct_output()
+    assert not path.with_suffix(".bam.bai").exists()
