@@ -132,3 +132,13 @@ def test_failed_allocation_gives_an_error(shared_pool, tmp_path):
     _, stderr = process.communicate(timeout=120)
     assert process.returncode == 1 and "raise ulimit -v" in stderr, stderr
     wait_until(lambda: os.listdir(tmp_path) == ["reads1"])
+
+
+@pytest.mark.parametrize("has_conflict", [False, True])
+def test_report_reaches_a_stream_only_after_the_commit(shared_pool, tmp_path, has_conflict):
+    script = "cat $0; mkdir output" if has_conflict else "cat $0"
+    arguments = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS, 1).format_arguments()
+    arguments[arguments.index("--report=report.json")] = "--report=/dev/stdout"
+    result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+    assert result.returncode == has_conflict, result.stderr
+    assert ('"state": "succeeded"' in result.stdout) != has_conflict

@@ -259,10 +259,16 @@ absl::Status CommandJobIo::CompleteOutput() {
                                               : output_->PrepareCommit());
   RecordTime(&JobTimeline::end);
   if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
-    FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(options_.report_path));
-    FF_RETURN_IF_ERROR(stream.CommitContent(state_.ReadValue(FormatJobReport)));
+    FF_ASSIGN_OR_RETURN(report_stream_, OutputFile::Create(options_.report_path));
   }
   return absl::OkStatus();
+}
+
+absl::Status CommandJobIo::WriteReportStream() {
+  std::optional<OutputFile> stream = std::exchange(report_stream_, std::nullopt);
+  if (!stream.has_value()) return absl::OkStatus();
+  return AddContext(stream->CommitContent(state_.ReadValue(FormatJobReport)),
+                    "the output is published");
 }
 
 // Replaces no file until all are complete and durable.

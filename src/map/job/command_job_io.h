@@ -35,6 +35,8 @@ class CommandJobIo final : public JobIo {
   bool MayHavePublishedOutput() const {
     return output_->MayBePublished() && output_->GetStream() == nullptr;
   }
+  // Call it once the job has succeeded. It blocks while the reader stalls.
+  absl::Status WriteReportStream();
 
   void PrepareProgram(JobCallback<absl::StatusOr<ProgramTraits>> on_finish) override {
     RunOnWorker(on_finish, &CommandJobIo::WaitForProgram);
@@ -104,6 +106,7 @@ class CommandJobIo final : public JobIo {
   OutputEncoding encoding_;
   const std::shared_ptr<CollectionDirectory> collection_;
   const bool is_report_stream_;
+  std::optional<OutputFile> report_stream_;
   MergedFiles merged_files_;
   std::atomic<OutputDriver*> output_driver_ = nullptr;  // From the end of PrepareProgram on.
 

@@ -60,6 +60,7 @@ class MapJob {
     const absl::Status status = AddLogAdvice(UseOptionNames(driver_.RunUntilFinal()));
     exit_status_.set_value(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
     state_.UpdateValue([](JobProgress& progress) { progress.is_final = true; });
+    const absl::Status report_status = status.ok() ? io_.WriteReportStream() : absl::OkStatus();
     RecordOutcome(status);
     display.join();
     if (status.ok()) std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
@@ -68,6 +69,7 @@ class MapJob {
       return kSignalExitStatusBase + signal_number_;
     }
     FF_RETURN_IF_ERROR(status);
+    FF_RETURN_IF_ERROR(report_status);
     return EXIT_SUCCESS;
   }
 
