@@ -47,7 +47,7 @@ def _check_open(event: str, arguments: tuple[Any, ...]) -> None:
         # The opener of the previous event must create the file itself, with its permissions.
         if flags & os.O_CREAT and creation in ((path, call) for call in _list_calls(caller)):
             with contextlib.suppress(OSError):
-                if os.path.getsize(path) == 0:
+                if os.path.getsize(path) == 0 and not _is_open(path):
                     os.unlink(path)
     elif flags & os.O_TRUNC and _is_named_after_process_id(path) and not os.path.isdir(path):
         is_created = _create_file(path)
@@ -61,6 +61,15 @@ def _list_calls(frame: FrameType | None) -> Iterator[tuple[int, ...]]:
     while frame is not None:
         yield id(frame), id(frame.f_code), frame.f_lasti
         frame = frame.f_back
+
+
+def _is_open(path: bytes) -> bool:
+    """One call site can make an open without an opener, and then an unrelated os.open."""
+    for name in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if os.path.samefile(f"/proc/self/fd/{name}", path):
+                return True
+    return False
 
 
 def _is_named_after_process_id(path: bytes) -> bool:

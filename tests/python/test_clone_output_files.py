@@ -238,3 +238,19 @@ def test_clones_with_one_process_id_do_not_share_a_file_named_after_it(run_scrip
             assert writer_ids == [int(path.read_text())]
         assert pathlib.Path(f"{path}.log").read_text() == "xxxx"
     """)
+
+
+def test_os_open_from_the_same_call_site_keeps_a_file_named_after_the_process_id(run_script):
+    run_script("""
+        import threading
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        path = pathlib.Path(f"scratch.{os.getpid()}")
+        with flockfork.fork(1, timeout=60, max_attempts=1) as cluster:
+            if cluster.is_clone:
+                calls = (open, "w"), (os.open, os.O_CREAT | os.O_WRONLY)
+                file, _ = [function(path, mode) for function, mode in calls]
+                with file:
+                    file.write("rows")
+                cluster.commit_result(path.read_bytes())
+        assert cluster.read_result(1) == b"rows"
+    """)
