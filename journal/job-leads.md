@@ -7,6 +7,9 @@ Testers (models) reported these, or suspected them without a script. A linked fi
 | Lead | Outcome |
 |---|---|
 | Two jobs with one output mix BAM and index | Real, and fixed: [files](bugs/concurrent_jobs_mix_bam_and_index.md), [S3](bugs/s3_deletion_removes_concurrent_index.md) |
+| Another file of equal size passes for the job's output | Real in a unit test, and fixed except on FUSE and 9p: [concurrent_jobs_mix_bam_and_index](bugs/concurrent_jobs_mix_bam_and_index.md) |
+| A report on a stream precedes the commit | Real, and fixed: [report_stream_precedes_commit](bugs/report_stream_precedes_commit.md) |
+| The hook for an opener deletes a file in use | Real, and fixed: [open_hook_unlinks_written_file](bugs/open_hook_unlinks_written_file.md) |
 | A successor aborts another job's empty upload | Real, and fixed: [successor_aborts_upload_of_other_job](bugs/successor_aborts_upload_of_other_job.md) |
 | `remove` of a job's fork skips the fence | No defect: `test_end_of_a_fork_ends_the_job_of_a_paused_controller`. The removal of a fork that has ended does not kill its job, as documented |
 | A restore forgets the `kill` of a paused attached `map` | By reading, only if the job's daemon has not heard of the `kill` before the restore; otherwise its reply waits in the socket of `map`. No fix is possible while attached jobs outlive a restore, since no record of the `kill` remains. A staging file that the `kill` has deleted stays deleted |

@@ -10,6 +10,7 @@ Found by a tester (a model) of commits, in 9 of 45 killed jobs.
 Killing the workers first was rejected: the server continues with a body that it has received whole.
 
 A write that takes longer, or a redundant one, can still overlap. Only MinIO's sweep of stale uploads frees that part.
+`test_slow_part_that_overlaps_the_abort_leaves_no_upload` shows it. No wait is long enough for a paused writer.
 
 **Test.** `test_abort_follows_the_running_writes`. The tester's script then left no upload in 120 jobs.
 

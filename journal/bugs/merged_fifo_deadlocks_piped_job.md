@@ -10,7 +10,7 @@ Found by a tester (a model) of clients.
 
 **Cost.** A scan of `/proc` every 5 s while such a job is queued.
 
-**Limit.** By reading, a reader that forks first still waits forever for a writer that has neither, as with a resident parent.
+A writer with a resident parent has neither, and a test showed the same hang. So a job now holds an `O_PATH` descriptor of each merged FIFO, which the search also accepts. Such a descriptor is no reader or writer of the FIFO.
 
 **Test.** `test_merged_file_can_be_the_fifo_of_another_job`.
 

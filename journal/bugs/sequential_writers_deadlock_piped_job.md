@@ -14,7 +14,7 @@ And an unrelated job made a running one fail, by its queue timeout or because it
 
 **Cost.** A fork for each such writer. The released fork is listed as failed.
 
-**Limits.** A reader still fails if it has released its fork and its attached resident parent ends. A writer on another host, as behind `ssh`, is not found.
+**Limits.** A reader still fails if it has released its fork and its attached resident parent ends (`released_job_needs_its_parent`). Its image ends with that parent, and keeping the fork is the hang. A writer on another host, as behind `ssh`, is not found.
 
 **Test.** `test_piped_job_gives_its_host_to_a_later_writer`, `test_piped_job_keeps_its_host_beside_an_unrelated_job`.
 

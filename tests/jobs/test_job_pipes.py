@@ -9,9 +9,11 @@ from local_pool import wait_until
 from map_jobs import get_aligner_command
 
 
-@pytest.mark.parametrize("first_job", ["reader", "writer"])
+@pytest.mark.parametrize(
+    ("first_job", "has_resident_writer"), [("reader", False), ("writer", False), ("reader", True)]
+)
 def test_merged_file_can_be_the_fifo_of_another_job(
-    create_pool, index_directory, tmp_path, first_job
+    create_pool, index_directory, tmp_path, first_job, has_resident_writer
 ):
     pool = create_pool(2, settings={"max_clone_count": 1})
     text = "".join(f"@read{index}\n{'N' * 1000}\n+\n{'I' * 1000}\n" for index in range(4000))
@@ -23,6 +25,10 @@ def test_merged_file_can_be_the_fifo_of_another_job(
         # Until the split check of sed has run, this job takes only a sample from its FIFO.
         "reader": ["--input=lane=1.fq", "--output=copy.fq", "--", "sed", "-n", "p", "{}"],
     }
+    if has_resident_writer:  # The FIFO is then not among the arguments of its job.
+        parent = pool.start_command("serve", "aligner", "--", *aligner, cwd=tmp_path)
+        assert parent.stdout.readline() == "ready\n"
+        arguments["writer"][2:] = ["--parent=aligner"]
 
     def start_job(name):
         options = ("--clones=1", "--fork-timeout-ms=60000", *arguments.pop(name))

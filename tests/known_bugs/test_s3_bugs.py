@@ -3,9 +3,11 @@
 import contextlib
 import http.client
 import subprocess
+import threading
 
 import pytest
-from storage.fault_proxy import run_fault_proxy
+from local_pool import wait_until
+from storage.fault_proxy import Response, run_fault_proxy
 from storage.publication_jobs import BAM, STEPS, PublicationJob, is_published
 from storage.s3_server import MINIO_PORT, run_s3_server
 from storage.storage_faults import lose_part
@@ -46,20 +48,43 @@ def test_attached_job_survives_a_lost_part_without_a_copy(server, tmp_path):
         assert job.read_output() == job.scenario.expected_output, result.stderr
 
 
+@contextlib.contextmanager
+def hold_write(server, write):
+    """Sends the body of the request `write` only at the end of the context."""
+    connection = http.client.HTTPConnection(server.network.address, MINIO_PORT)
+    with contextlib.closing(connection):
+        server.network.call_inside(connection.connect)
+        # MinIO asks for the body once it has found the upload.
+        connection.request("PUT", write.path, headers=write.headers | {"expect": "100-continue"})
+        assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")
+        yield
+        connection.send(write.body)
+        connection.getresponse()
+
+
+def test_slow_part_that_overlaps_the_abort_leaves_no_upload(server):
+    def abort_during_write(request):
+        with hold_write(server, request):
+            wait_until(lambda: processes)[0].terminate()
+            processes[0].wait(120)
+        is_written.set()
+        return Response(503)
+
+    processes, is_written = [], threading.Event()
+    with run_fault_proxy(server.network) as proxy:
+        job = PublicationJob(server, proxy)
+        job.intercept_step(STEPS["write_output"], abort_during_write)
+        processes.append(job.start_map())
+        assert is_written.wait(120) and not is_published(job.read_objects())
+    if uploads := server.list_uploads(f"{job.bucket_url}/{BAM}"):
+        raise KnownBugError(uploads)
+
+
 def test_repeated_part_that_overlaps_the_completion_leaves_no_upload(server):
     def commit_during_write(request):
         write = next(other for other in proxy.requests if other.get_phase() == "write")
-        connection = http.client.HTTPConnection(server.network.address, MINIO_PORT)
-        with contextlib.closing(connection):
-            server.network.call_inside(connection.connect)
-            # MinIO asks for the body once it has found the upload.
-            headers = write.headers | {"expect": "100-continue"}
-            connection.request("PUT", write.path, headers=headers)
-            assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")
-            response = proxy.forward_request(request)
-            connection.send(write.body)
-            connection.getresponse()
-        return response
+        with hold_write(server, write):
+            return proxy.forward_request(request)
 
     with run_fault_proxy(server.network) as proxy:
         job = PublicationJob(server, proxy)

@@ -1,6 +1,7 @@
 #include "genomics/mergers/merged_files.h"
 
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 
 #include <future>
 
@@ -91,6 +92,11 @@ absl::Status MergedFiles::StartMerge(const proto::ProgramDescription& program,
   }
   for (const proto::MergePlan::ReadFile& file : plan.read_files()) {
     files_.push_back({file.path(), get_destination(file.path())});
+  }
+  for (File& file : files_) {
+    if (std::error_code error; is_fifo(file.destination, error)) {
+      file.fifo_path_fd.Reset(open(file.destination.c_str(), O_PATH | O_CLOEXEC));
+    }
   }
   plan_ = plan;
   CreateMergers();

@@ -80,6 +80,7 @@ class MergedFiles {
     bool is_claimed = false;
     size_t task_count = 0;  // Of those that have written the file.
     UniqueFd lock;
+    UniqueFd fifo_path_fd;  // With O_PATH. A job that reads the FIFO finds its writer by this.
   };
 
   void CreateMergers();

@@ -15,24 +15,26 @@ std::vector<int> ListEntries(pid_t pid, absl::string_view name) {
   return ListProcDirectory(pid, name).value_or(std::vector<int>());
 }
 
-// `mode` is S_IRUSR or S_IWUSR. Standard error carries no records.
+// `mode` is S_IRUSR, S_IWUSR, or 0 for O_PATH. Standard error carries no records.
 PipeNames ListOpenFiles(pid_t pid, mode_t mode) {
   PipeNames names;
   for (const int fd : ListEntries(pid, "fd")) {
     const std::string entry = absl::StrCat("fd/", fd);
     struct stat status {};
     if (fd != STDERR_FILENO && lstat(GetProcPath(pid, entry).c_str(), &status) == 0 &&
-        (status.st_mode & mode) != 0) {
+        (mode == 0 ? (status.st_mode & S_IRWXU) == 0 : (status.st_mode & mode) != 0)) {
       names.insert(ReadProcLink(pid, entry).value_or(""));
     }
   }
   return names;
 }
 
-bool WritesToPipes(pid_t pid, const PipeNames& pipes) {
-  return std::ranges::any_of(ListOpenFiles(pid, S_IWUSR),
+bool HasOpenPipe(pid_t pid, mode_t mode, const PipeNames& pipes) {
+  return std::ranges::any_of(ListOpenFiles(pid, mode),
                              [&pipes](const std::string& name) { return pipes.contains(name); });
 }
+
+bool WritesToPipes(pid_t pid, const PipeNames& pipes) { return HasOpenPipe(pid, S_IWUSR, pipes); }
 
 bool NamesFifo(pid_t pid, const PipeNames& pipes) {
   const std::string arguments = ReadProcFile(pid, "cmdline").value_or("");
@@ -105,7 +107,8 @@ bool HasQueuedWritingCommand(PipeNames pipes) {
     AddUpstreamPipes(pipes);
   }
   return std::ranges::any_of(queued_pids, [&pipes](pid_t pid) {
-    return WritesToPipes(pid, pipes) || NamesFifo(pid, pipes);
+    return WritesToPipes(pid, pipes) || HasOpenPipe(pid, /*mode=*/0, pipes) ||
+           NamesFifo(pid, pipes);
   });
 }
 

@@ -16,7 +16,7 @@ using PipeNames = std::set<std::string>;
 bool HasWritingCommand(const PipeNames& pipes);
 
 // Whether a command whose fork is queued writes to `pipes`, also through filters. One that
-// has not opened a FIFO yet counts if its arguments have that FIFO's path.
+// has not opened a FIFO yet counts if that is one of its merged files or arguments.
 bool HasQueuedWritingCommand(PipeNames pipes);
 
 }  // namespace flockfork
