@@ -96,6 +96,16 @@ std::vector<DataDirectory::Entry> ListEntries(const fs::path& path) {
   return entries;
 }
 
+// Keeps the directory itself, which a full disk could not create again. Deletes any other file.
+absl::Status ClearDirectory(const fs::path& path) {
+  std::error_code error;
+  if (!is_directory(fs::symlink_status(path, error))) return DeleteTree(path);
+  for (fs::directory_iterator next(path, error); next != fs::end(next); next.increment(error)) {
+    FF_RETURN_IF_ERROR(DeleteTree(next->path()));
+  }
+  return absl::ErrnoToStatus(error.value(), "cannot list " + path.string());
+}
+
 // A record lock, because child processes do not inherit it. It waits because the processes of the
 // previous run can take some time to exit.
 absl::StatusOr<UniqueFd> LockDirectory(const fs::path& path) {
@@ -171,7 +181,7 @@ absl::Status DataDirectory::InitializeDirectory() {
         (path_ / kTemporaryName).string()));
   }
   // Later, other threads may be using the files.
-  if (!was_initialized_) FF_RETURN_IF_ERROR(DeleteTree(path_ / kTemporaryName));
+  if (!was_initialized_) FF_RETURN_IF_ERROR(ClearDirectory(path_ / kTemporaryName));
   has_current_version_ = false;
   FF_RETURN_IF_ERROR(CreateDirectory(path_ / kForksName));
   FF_RETURN_IF_ERROR(CreateDirectory(path_ / kTemporaryName));

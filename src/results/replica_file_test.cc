@@ -1,6 +1,7 @@
 #include "results/replica_file.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -251,6 +252,18 @@ TEST_F(ReplicaFileTest, LogCountsTheBytesThatWouldBreakTheDiskLimit) {
   log->FinishLog();
   EXPECT_EQ(GetValue(ReadTextFile(path_ / "forks/f/log-1-1")),
             "\n[flockfork: 6 bytes omitted; the host's disk could not store them]\n");
+}
+
+// A full XFS or a Btrfs quota would refuse the directory's new creation.
+TEST_F(ReplicaFileTest, StartEmptiesTheTemporaryDirectoryWithoutReplacingIt) {
+  const fs::path temporary_path = directory_->GetTemporaryDirectory();
+  fs::create_directories(temporary_path / "blocks/file");
+  const UniqueFd fd(open(temporary_path.c_str(), O_RDONLY | O_CLOEXEC));
+  directory_ = GetValue(DataDirectory::Open(path_, 0));
+  struct stat status {};
+  ASSERT_EQ(fstat(fd.Get(), &status), 0);
+  EXPECT_GT(status.st_nlink, 0);
+  EXPECT_TRUE(fs::is_empty(temporary_path));
 }
 
 TEST_F(ReplicaFileTest, DiskLimitCountsWritesInProgress) {
