@@ -217,6 +217,15 @@ def test_successful_job_is_listed_as_unknown_only_if_its_daemon_ended():
     assert_boundary("check_job_state", events, *faults)
 
 
+@pytest.mark.parametrize("host, times", [("submitter", (99, 101)), ("a", (95, 105))])
+def test_successful_job_is_listed_as_unknown_if_its_host_lost_its_lease(host, times):
+    events = describe_job("job")
+    events[-1]["report"]["state"] = "unknown"
+    excusing_fault = describe_fault("submitter", "isolate", (95, 105))
+    other_fault = describe_fault(host, "isolate", times)
+    assert_boundary("check_job_state", events, [excusing_fault], [other_fault])
+
+
 def test_dismissal_spares_a_clone_that_has_not_failed():
     def describe_dismissal(sibling_end_time):
         dismissed = describe_member(1, describe_attempt("a", "succeeded"))
