@@ -9,6 +9,7 @@
 #include "cli/clone_hosts.h"
 #include "cli/pool_locator.h"
 #include "genomics/lanes/lane_paths.h"
+#include "jobs/queue_controller.h"
 #include "map/collection/collection_directory.h"
 #include "map/detached/shared_paths.h"
 #include "map/detached/submission.h"
@@ -54,8 +55,9 @@ proto::JobSummary DescribeNewJob(const MapArguments& arguments) {
   return summary;
 }
 
-StoreOutageRetry MakeOutageRetry(const MapArguments& arguments) {
-  return StoreOutageRetry(arguments.options.fork_attributes.queue_timeout_ms * 1ms);
+StoreOutageRetry MakeOutageRetry(const MapArguments& arguments, Duration restart_timeout = 0s) {
+  return StoreOutageRetry(arguments.options.fork_attributes.queue_timeout_ms * 1ms,
+                          restart_timeout);
 }
 
 // Completes arguments.options.
@@ -73,7 +75,7 @@ absl::Status CheckArguments(MapArguments& arguments, const HostLocation& host) {
   options.clone_hosts = ResolveCloneHosts(clone_hosts);
   options.has_own_program = !arguments.parent_name.has_value();
   const bool has_own_parent = options.has_own_program && !arguments.is_detached;
-  return MakeOutageRetry(arguments).RunCall([&] {
+  return MakeOutageRetry(arguments, kForkRecoveryTimeout).RunCall([&] {
     return CheckCloneHosts(clone_hosts, has_own_parent ? &host : nullptr,
                            options.fork_options.clone_count);
   });

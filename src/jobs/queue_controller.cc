@@ -99,8 +99,8 @@ void QueueController::AttachFork() {
 void QueueController::RetryAttempt(const absl::Status& error, TimePoint now) {
   io_.DropQueue(/*was_lost=*/false);
   // A daemon that has just started can still refuse a fork.
-  TimePoint deadline = has_temporary_error_ ? first_attempt_time_ + kForkRecoveryTimeout : now;
-  if (has_started_) {
+  TimePoint deadline = now;
+  if (has_started_ || has_temporary_error_) {
     deadline = daemon_down_time_ + kForkRecoveryTimeout;
     if (queue_timeout_ > 0s) {
       deadline =

@@ -98,11 +98,16 @@ TEST(QueueControllerTest, FirstForkIsRepeatedIfTheParentIsUnavailable) {
   EXPECT_EQ(io.controller.GetPhase(), JobPhase::kSucceeded);
 }
 
-TEST(QueueControllerTest, JobWithoutAForkWaitsOnlyForTheRecoveryTimeout) {
-  FakeJobIo io;
-  io.StopDaemon();
-  io.AdvanceTime(kForkRecoveryTimeout + 1s);
-  EXPECT_EQ(io.controller.GetPhase(), JobPhase::kFailed);
+TEST(QueueControllerTest, JobWithoutAForkWaitsForItsDaemonUpToTheQueueTimeout) {
+  for (const Duration queue_timeout : {0s, 1s, 60s}) {
+    FakeJobIo io({.queue_timeout = queue_timeout});
+    io.StopDaemon();
+    io.AdvanceTime(std::max(queue_timeout, kForkRecoveryTimeout) + 1s);
+    io.is_daemon_up = true;
+    io.AdvanceTime(1s);
+    EXPECT_EQ(io.controller.GetPhase(),
+              queue_timeout == 0s ? JobPhase::kSucceeded : JobPhase::kFailed);
+  }
 }
 
 TEST(QueueControllerTest, KillWhileTheDaemonIsDownPreventsANewFork) {

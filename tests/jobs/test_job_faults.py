@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from jobs.job_samples import Sample
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
-from local_pool import wait_until
+from local_pool import FLOCKFORK_PATH, wait_until
 
 # With the new jobs' first tries, this exceeds the 60 s after which an ordinary task queue fails.
 OUTAGE_SECONDS = 50
@@ -70,6 +70,22 @@ def test_attached_job_outlives_a_long_absence_of_its_daemon(site):
     gate_path.unlink()
     site.assert_job_succeeds(job_id, sample)
     assert process.wait(timeout=60) == 0
+
+
+def test_job_that_waits_for_etcd_survives_a_restart_of_its_daemon(create_pool, tmp_path):
+    pool = create_pool(2)
+    (tmp_path / "reads.fa").write_text(">read\nA\n")
+    pool.inject_fault("store0,store1", "pause")
+    process = pool.start_command(
+        "local", "exec", "host0", "--", "env", "--unset=FLOCKFORK_POOL", FLOCKFORK_PATH, "map",
+        "--clones=1", "--input=reads.fa", "--output=out.fa", "--", "cat", "{}", cwd=tmp_path,
+    )
+    assert "waiting, because etcd" in process.stderr.readline()
+    pool.inject_fault("host0", "kill-daemon")
+    pool.inject_fault("store0,store1", "resume")
+    pool.inject_fault("host0", "restart")
+    assert process.wait(timeout=120) == 0, process.stderr.read()
+    assert (tmp_path / "out.fa").read_text() == ">read\nA\n"
 
 
 def test_queued_and_new_jobs_wait_through_a_lost_quorum(site):

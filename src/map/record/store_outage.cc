@@ -41,11 +41,18 @@ bool IsStoreQuotaError(const absl::Status& error) {
 }
 
 // The error of a fork passes through the program, which keeps only its text.
-bool StoreOutageRetry::WaitForRetry(const absl::Status& error, bool is_first) const {
-  if (!absl::StrContains(error.message(), "etcd is unavailable") || Clock::now() >= deadline_) {
+bool StoreOutageRetry::WaitForRetry(const absl::Status& error,
+                                    std::optional<TimePoint>& outage_time) const {
+  if (Clock::now() >= deadline_) return false;
+  if (absl::StrContains(error.message(), "etcd is unavailable")) {
+    if (!outage_time.has_value()) {
+      std::cerr << absl::StrCat("flockfork: waiting, because ", error.message(), "\n");
+    }
+    outage_time = Clock::now();
+  } else if (!outage_time.has_value() || !absl::IsUnavailable(error) ||
+             Clock::now() >= *outage_time + restart_timeout_) {
     return false;
   }
-  if (is_first) std::cerr << absl::StrCat("flockfork: waiting, because ", error.message(), "\n");
   std::this_thread::sleep_for(kRetryInterval);
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/time.h"
 #include "map/parent/job_parent.h"
@@ -13,26 +14,30 @@ bool IsStoreQuotaError(const absl::Status& error);
 // Makes a job wait while etcd has no quorum. Thread-safe.
 class StoreOutageRetry {
  public:
-  // `queue_timeout` limits the waits, unless it is 0.
-  explicit StoreOutageRetry(Duration queue_timeout)
-      : deadline_(queue_timeout > 0s ? Clock::now() + queue_timeout : TimePoint::max()) {}
+  // `queue_timeout` limits the waits, unless it is 0. A call that has waited is also repeated while
+  // the daemon is unavailable, for `restart_timeout`.
+  explicit StoreOutageRetry(Duration queue_timeout, Duration restart_timeout = 0s)
+      : deadline_(queue_timeout > 0s ? Clock::now() + queue_timeout : TimePoint::max()),
+        restart_timeout_(restart_timeout) {}
 
   // Repeats `call`, which returns an absl::Status or an absl::StatusOr, while etcd causes its
   // error.
   template <typename Call>
   auto RunCall(const Call& call) const {
-    for (bool is_first = true;; is_first = false) {
+    for (std::optional<TimePoint> outage_time;;) {
       auto result = call();
-      if (!WaitForRetry(GetStatus(result), is_first)) return result;
+      if (!WaitForRetry(GetStatus(result), outage_time)) return result;
     }
   }
 
  private:
   static const absl::Status& GetStatus(const absl::Status& status) { return status; }
   static const absl::Status& GetStatus(const auto& result) { return result.status(); }
-  bool WaitForRetry(const absl::Status& error, bool is_first) const;
+  // `outage_time` is that of the last error that etcd has caused.
+  bool WaitForRetry(const absl::Status& error, std::optional<TimePoint>& outage_time) const;
 
   const TimePoint deadline_;
+  const Duration restart_timeout_;
 };
 
 // Returns a parent that makes the calls of `parent` with `retry`.
