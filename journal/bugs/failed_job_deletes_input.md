@@ -14,16 +14,27 @@ A search among its children then missed orphans. Such a program now counts as ha
 **A failure after the wrapper's deletion.** The commit must follow the wrapper, which can add output or fail the job. So a later step of the script, a `kill`, the last part in S3, the index or the commit
 could still fail a job whose input was gone. `map` now copies such an input back from the descriptor that it has held since the start. The cleanup process has a duplicate of it, for SIGKILL.
 
+A reviewer (a model) then showed these:
+
+| Find | Fix |
+|---|---|
+| A program that bypasses the shim has no fork point, so the wrapper ran to its end unguarded | The inputs are also retained from the program's start to its fork point, at first with `O_PATH` |
+| After a refusal, the wrapper continued until the cleanup reached it | It is killed before the refused process gets its reply |
+| A step under `timeout` outlived the job, and deleted the input later | The groups of the command's descendants in its session are killed too, except after SIGKILL of `map` |
+| A killed `rm` finished its slow deletion after the check | The check first takes the directory's lock. Only the reviewer's script tests this |
+| The cleanup process checked 100 ms after SIGKILL, and restored what the caller had deleted by then | It checks first, and at once. A caller that is faster still gets the file back. Only the reviewer's script tests this |
+| A copy that could not get the group had mode 0600 | It keeps what group and others shared |
+
 | Rejected | Why |
 |---|---|
 | Linking the descriptor | Linux links no file without a name |
 | A hard link before the wrapper continues | It moves the change time, which fails other jobs that read the file. `gzip` refuses a file with two links, and `rm -r` deletes both |
 | Publishing first | A failed job would have an output |
-| Restoring what was deleted before the wrapper continued | A user who deletes a directory and then kills its job would get the reads back |
+| Restoring what was deleted while the tasks ran | A user who deletes a directory and then kills its job would get the reads back |
 
 **Still open** (`failed_wrapper_loses_overwritten_input`). No descriptor keeps bytes that the script overwrites or truncates, an object in S3, or a file that another client of a file server deletes. None outlives its host, or a SIGKILL of
-the cleanup process too. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
+the cleanup process too, or one of `map` before the fork point. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
 
 **Cost.** With a wrapper, the last part is written twice. Such a failed job exits only after the copy.
 
-**Test.** `test_input_is_deleted_only_if_the_output_fits`, `test_failed_job_restores_the_input_that_its_wrapper_has_deleted` and `test_deleted_input_is_restored_in_tmpdir_if_its_disk_is_full`.
+**Test.** `test_input_is_deleted_only_if_the_output_fits`, `test_failed_job_restores_the_input_that_its_wrapper_has_deleted`, and those that follow it in `tests/map/test_map_side_effects.py`.

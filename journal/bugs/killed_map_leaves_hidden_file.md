@@ -22,4 +22,5 @@ created. Now only the paths that the task has written are deleted:
 
 Two fixes of the remainder were considered and not built. SIGTERM before SIGKILL would run a script's `trap`, but a
 handler that does not exit lets the script continue as if the aligner had ended. Deleting what the parent has created with
-`mkdtemp` would also delete directories that a plain run keeps.
+`mkdtemp` would also delete directories that a plain run keeps. Nor was a third: to release the parent with an error from its read, which would run the program's own handlers. But a program that ignores the error
+would go on with no reads, and its wrapper with it, which is how [an input was lost](failed_job_deletes_input.md).

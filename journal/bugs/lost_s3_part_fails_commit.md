@@ -22,3 +22,6 @@ An earlier attempt kept only the requests and relied on ListParts. It repaired n
 
 **Cost.** Up to 2 GiB in the spool directory, and 256 MiB of memory. An attached job that writes more than that itself still fails if a later part is lost, as
 `test_attached_job_survives_a_lost_part_without_a_copy` shows. Its input can be a stream, so only a copy of the whole output could repair that.
+
+Two further repairs were considered, and not built. A larger spool only moves the limit, and takes the space that the job's input streams need. Running the tasks again would serve an input that is a file,
+but the controller drops a task once it has written that task's output itself, and a loss that shows at the commit follows the end of the fork and of the wrapper. That is a second job, which `--detach` provides.

@@ -8,21 +8,16 @@
 #include <csignal>
 #include <functional>
 #include <map>
-#include <thread>
 
 #include "base/descriptor_limit.h"
 #include "base/file_io.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
 #include "base/text_file.h"
-#include "base/time.h"
 #include "output/file_identity.h"
 
 namespace flockfork {
 namespace {
-
-// The command's exit kills its program only as it closes further descriptors.
-constexpr Duration kProgramExitDelay = 100ms;
 
 struct Request {
   CleanupFunction function = nullptr;     // Its argument is in an attached file.
@@ -69,9 +64,8 @@ void ServeRequests(int fd) {
       descriptor_actions.erase(key);
     }
   }
-  for (const auto& [key, action] : actions) action();
-  if (!descriptor_actions.empty()) std::this_thread::sleep_for(kProgramExitDelay);
   for (const auto& [key, action] : descriptor_actions) action();
+  for (const auto& [key, action] : actions) action();
 }
 
 void SendRequest(Request request, const std::string& key, int attached_fd = -1) {

@@ -20,8 +20,8 @@ using CleanupFunction = void (*)(const std::string& argument);
 void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
                          const std::string& argument);
 
-// Has `function` called with the other arguments, after all other actions have freed their space.
-// The cleanup process keeps a duplicate of `fd` until then.
+// Has `function` called with the other arguments, first of all, since the command's caller goes on
+// at once. The cleanup process keeps a duplicate of `fd` until then.
 using ContentVersion = std::pair<uint64_t, int64_t>;
 using DescriptorFunction = void (*)(const std::string& path, int fd, ContentVersion version);
 void ScheduleDescriptorCall(DescriptorFunction function, const std::string& path, int fd,

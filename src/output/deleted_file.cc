@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 // A renamed file is not deleted.
 bool IsDeleted(const std::string& path, int fd) {
+  // This takes the directory's lock, and so waits for a deletion that a killed process has begun.
+  ReadCurrentStatus(path).IgnoreError();
   const std::string link_path = absl::StrCat("/proc/self/fd/", fd);
   if (ReadFileIdentity(path) == ReadFileIdentity(link_path)) return false;
   std::error_code error;
@@ -48,13 +50,23 @@ absl::StatusOr<std::string> CopyToUnusedName(int fd, const fs::path& path, bool 
   if (!copy.IsValid()) return MakeErrnoError("cannot create %s", path.native());
   ScheduleCleanup(temporary_path);
   const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  UniqueFd reopened_fd;
+  if ((fcntl(fd, F_GETFL) & O_PATH) != 0) {
+    reopened_fd.Reset(open(absl::StrCat("/proc/self/fd/", fd).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!reopened_fd.IsValid()) return MakeErrnoError("cannot read %s", path.native());
+    fd = reopened_fd.Get();
+  }
   struct stat status {};
   if (fstat(fd, &status) != 0 || !CopyContent(fd, copy.Get())) {
     return MakeErrnoError("cannot write %s", path.native());
   }
-  // The copy stays private if it cannot get the group.
   std::ignore = fchown(copy.Get(), status.st_uid, status.st_gid);
-  if (fchown(copy.Get(), -1, status.st_gid) == 0) CopyPermissions(fd, status.st_mode, copy.Get());
+  if (fchown(copy.Get(), -1, status.st_gid) == 0) {
+    CopyPermissions(fd, status.st_mode, copy.Get());
+  } else {  // The new group and all others get what both had.
+    const mode_t shared_bits = status.st_mode & (status.st_mode >> 3) & S_IRWXO;
+    fchmod(copy.Get(), (status.st_mode & S_IRWXU) | shared_bits << 3 | shared_bits);
+  }
   futimens(copy.Get(), std::array{status.st_atim, status.st_mtim}.data());
   return RenameToUnusedName(temporary_path, path, is_stale);
 }

@@ -248,7 +248,7 @@ os.unlink("scratch")"""
     assert (tmp_path / "out").read_text() == "11\nlate\n"
 
 
-def run_deleting_wrapper(pool, directory, statement, setup="", input_option="input/reads.fa"):
+def run_deleting_wrapper(pool, directory, statement, setup="", options="--input=input/reads.fa"):
     """Runs a job whose wrapper ends with `statement`, after the shell commands `setup`."""
     (directory / "input").mkdir()
     (directory / "temporary").mkdir()
@@ -256,7 +256,7 @@ def run_deleting_wrapper(pool, directory, statement, setup="", input_option="inp
     (directory / "input/reads.fa").chmod(0o640)
     os.utime(directory / "input/reads.fa", (1000, 1000))
     script = f'export TMPDIR=$PWD/temporary; {setup}\n"$@" <input/reads.fa'
-    arguments = f"map --clones=1 --allow-split-dependence --input={input_option} --output=out --"
+    arguments = f"map --clones=1 --allow-split-dependence {options} --output=out --"
     program = ["sh", "-ec", f'cat "$1"; {statement}', "sh", "{}"]
     wrapper = ["unshare", "--mount", "sh", "-ec", script, "sh", pool.flockfork_path]
     return MapJob(directory, [], ()).run_wrapper(pool, *wrapper, *arguments.split(), *program)
@@ -277,7 +277,8 @@ def run_deleting_wrapper(pool, directory, statement, setup="", input_option="inp
 def test_failed_job_restores_the_input_that_its_wrapper_has_deleted(
     shared_pool, tmp_path, statement, input_option, restored_name
 ):
-    result = run_deleting_wrapper(shared_pool, tmp_path, statement, input_option=input_option)
+    options = f"--input={input_option}"
+    result = run_deleting_wrapper(shared_pool, tmp_path, statement, options=options)
     assert result.returncode != 0 and not (tmp_path / "out").is_file(), result.stderr
     path = tmp_path / "input" / restored_name
     if "-KILL" in statement:
@@ -306,3 +307,29 @@ def test_deleted_input_is_restored_in_tmpdir_if_its_disk_is_full(shared_pool, tm
     [path] = tmp_path.glob("temporary/*/reads.fa")
     assert path.read_text() == ">read\nACGT\n"
     assert f"is restored as {path}" in result.stderr
+
+
+def test_input_is_restored_if_the_wrapper_has_no_fork_point(shared_pool, tmp_path):
+    options = "--input=input/reads.fa --fork-in=absent"
+    result = run_deleting_wrapper(shared_pool, tmp_path, "rm input/reads.fa", options=options)
+    assert result.returncode == 1 and "is restored as" in result.stderr, result.stderr
+    assert (tmp_path / "input/reads.fa").read_text() == ">read\nACGT\n"
+
+
+def test_failed_job_kills_a_step_with_its_own_process_group(shared_pool, tmp_path):
+    # The step keeps the standard error of `map`, whose end this test awaits.
+    statement = 'timeout 60 sh -c "kill $PPID; sleep 30; rm input/reads.fa"; true'
+    assert run_deleting_wrapper(shared_pool, tmp_path, statement).returncode == 128 + 15
+    assert (tmp_path / "input/reads.fa").exists()
+
+
+def test_wrapper_does_not_continue_after_a_refusal(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["sh", "-c", 'cat "$0" >copy; : >continued', "{}"], READS)
+    assert job.run_map(shared_pool, check=False).returncode == 1
+    assert not (tmp_path / "continued").exists()
+
+
+def test_restored_input_stays_readable_without_its_group(shared_pool, tmp_path):
+    setup = 'chgrp 1234 input/*; chmod 664 input/*; set -- setpriv --bounding-set=-chown "$@"'
+    run_deleting_wrapper(shared_pool, tmp_path, "rm input/reads.fa; false", setup)
+    assert (tmp_path / "input/reads.fa").stat().st_mode & 0o777 == 0o644

@@ -46,6 +46,7 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
 }
 
 absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
+  if (RunsProgram()) input_guard_.RetainPaths(ListLanePaths(options_));
   FF_ASSIGN_OR_RETURN(parent_, create_parent());
   queue_.SetStorage(std::make_unique<JobStorage>(
       options_.data_path, options_.credentials,
@@ -63,7 +64,9 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
 absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_RETURN_IF_ERROR(input_.OpenLanes());
   pipeline_guard_.AddPipes(input_.GetLanes());
+  if (RunsProgram()) input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
+  input_guard_.ReleaseFiles();  // A wrapper waits from here on, so a deletion is another process's.
   RecordTime(&JobTimeline::fork_point);
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
   options_.recorder->RequestCommitPermit();
@@ -249,6 +252,7 @@ absl::Status CommandJobIo::CompleteOutput() {
   // The tasks' deletions also precede the commit if the program has a background process.
   if (!program_.is_resident() && (program_.has_wrapper() || !side_effects_.removals.empty())) {
     input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
+    input_guard_.ScheduleRestoration();
   }
   FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(side_effects_));
   FF_RETURN_IF_ERROR(encoding_.WriteTrailer(std::bind_front(&OutputSink::WriteBytes, output_.get()),

@@ -80,6 +80,7 @@ class CommandJobIo final : public JobIo {
   absl::Status StartMerge();
   absl::Status ConfigureTasks();
   OutputOptions SelectOutputOptions() const;
+  bool RunsProgram() const { return options_.has_own_program && !options_.recorder->IsDetached(); }
   bool HasTaskFiles() const {
     return options_.collection_path.has_value() || !program_.merge_plan().files().empty();
   }

@@ -11,8 +11,10 @@
 
 #include "base/text_file.h"
 #include "map/parent/input_bypass.h"
+#include "map/parent/merge_planner.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/inherited_path.h"
+#include "system/process_list.h"
 
 namespace flockfork {
 namespace {
@@ -103,7 +105,17 @@ absl::Status ProgramProcess::WaitForOutputEnd() const {
 }
 
 void ProgramProcess::KillProcesses() {
-  if (pid_ != 0) kill(-pid_, SIGKILL);
+  if (pid_ != 0) {
+    // timeout(1) gives a step of a script its own group. A daemon has its own session, and stays.
+    const auto is_step_leader = [this, session_id = getsid(0)](pid_t pid) {
+      if (getpgid(pid) != pid || getsid(pid) != session_id) return false;
+      const std::vector<pid_t> lineage = ListLineage(pid);
+      return lineage.size() > 2 && lineage[0] == getpid() && lineage[1] == pid_;
+    };
+    const std::vector<pid_t> group_ids = FindProcesses(is_step_leader);
+    kill(-pid_, SIGKILL);  // First, so that the script does not continue after its step.
+    for (const pid_t group_id : group_ids) kill(-group_id, SIGKILL);
+  }
   const absl::MutexLock lock(&mutex_);
   kill_pipes_.clear();
 }

@@ -43,7 +43,7 @@ class ProgramProcess {
   // Takes a further group of the command, such as that of timeout(1).
   absl::Status AddProcessGroup(pid_t group_id);
 
-  // Kills the process groups.
+  // Kills the process groups, and those of the command's descendants in this session.
   void KillProcesses();
 
   // Until this call, the process groups are killed when the calling process ends in any way.

@@ -164,8 +164,13 @@ absl::Status SuspendedProgram::ServeRequests() {
   while (true) {
     FF_ASSIGN_OR_RETURN(UniqueFd connection, socket_.AcceptConnection());
     // The caller learns of a refusal when the connection closes, which must follow its record.
-    state_.RecordError(ServeConnection(connection));
+    if (const absl::Status status = ServeConnection(connection); !status.ok()) FailProgram(status);
   }
+}
+
+void SuspendedProgram::FailProgram(const absl::Status& error) {
+  state_.RecordError(error);
+  process_.KillProcesses();  // Otherwise a wrapper would continue, as if its program had finished.
 }
 
 absl::Status SuspendedProgram::ServeConnection(UniqueFd& connection) {
@@ -208,7 +213,7 @@ absl::Status SuspendedProgram::ServeConnection(UniqueFd& connection) {
       });
       return absl::OkStatus();
     case Operation::kReportFailure:
-      state_.RecordError(absl::UnknownError(request.GetText()));
+      FailProgram(absl::UnknownError(request.GetText()));
   }
   map_protocol::SendReply(connection.Get(), payload);
   return absl::OkStatus();

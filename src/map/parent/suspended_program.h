@@ -59,6 +59,7 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
   };
 
   absl::Status ServeRequests();
+  void FailProgram(const absl::Status& error);
   absl::Status ServeConnection(UniqueFd& connection);
   absl::Status RecordForkPoint(pid_t pid, UniqueFd stdout_read_end);
   absl::Status WatchProgram();
