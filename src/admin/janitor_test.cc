@@ -389,6 +389,14 @@ TEST_F(JanitorTest, ConfirmationReplacesAReplicaThatWasLostBeforeTheLedgerListed
     EXPECT_TRUE(GetHost(index).directory->ListFiles("f").at(0).is_confirmed);
 }
 
+TEST_F(JanitorTest, ConfirmationLeavesAHostThatWasDrainedBeforeTheLedgerListedIt) {
+  CreateFork(MakeTestRecord("f", 1));
+  ASSERT_OK(HostCatalog(etcd_.GetClient()).SetDraining("host2", true, GetTestDeadline()));
+  ASSERT_OK(ReplicaPlacement(etcd_.GetClient(), GetContext(1).MakeReplicaClient(), {})
+                .ConfirmResult(MakeResultReference("f", 1, CommitResult())));
+  EXPECT_THAT(ReadResultRecord().replica_hosts(), ElementsAre("host1", AnyOf("host0", "host3")));
+}
+
 TEST_F(JanitorTest, RemovalByADaemonThatSendsNoTombstoneDeletesConfirmedReplicas) {
   CreateFork(MakeTestRecord("f", 1));
   const proto::ResultRecord record = CommitResult();

@@ -25,17 +25,28 @@ bool HasReplicaOn(const proto::ResultRecord& record, const std::string& host_nam
   return std::ranges::count(record.replica_hosts(), host_name) > 0;
 }
 
+absl::StatusOr<bool> ReplicaPlacement::IsOtherHostDraining(const std::string& host_name) const {
+  if (host_name == client_.GetHostName()) return false;  // Its drain waits for the clone.
+  return HostCatalog(store_.GetEtcdClient()).IsDraining(host_name, Clock::now() + kStoreTimeout);
+}
+
 absl::Status ReplicaPlacement::AvoidDrainingHosts(proto::ResultReference& result) {
   for (std::string& host_name : *result.mutable_record()->mutable_replica_hosts()) {
-    if (host_name == client_.GetHostName()) continue;  // Its drain waits for the clone.
-    FF_ASSIGN_OR_RETURN(
-        const bool is_draining,
-        HostCatalog(store_.GetEtcdClient()).IsDraining(host_name, Clock::now() + kStoreTimeout));
+    FF_ASSIGN_OR_RETURN(const bool is_draining, IsOtherHostDraining(host_name));
     if (!is_draining) continue;
     const absl::StatusOr<MoveTarget> target = CopyToTarget(result, host_name, MoveReason::kDrain);
     if (target.ok()) host_name = target->host_name;
   }
   return absl::OkStatus();
+}
+
+// A drain that has started before the ledger listed its host may have returned. A later one waits.
+bool ReplicaPlacement::LeaveDrainingHost(const proto::ResultReference& result) {
+  return std::ranges::any_of(result.record().replica_hosts(), [&](const std::string& host_name) {
+    if (!IsOtherHostDraining(host_name).value_or(false)) return false;
+    const absl::Status status = MoveReplica(result, host_name, MoveReason::kDrain);
+    return status.ok() || absl::IsAborted(status);
+  });
 }
 
 absl::Status ReplicaPlacement::ConfirmResult(proto::ResultReference result) {
@@ -55,11 +66,16 @@ absl::Status ReplicaPlacement::ConfirmResult(proto::ResultReference result) {
       failed_host_name = host_name;
       failure = AddContext(status, host_name);
     }
-    if (failure.ok()) return failure;
-    move_time =
-        has_intact_replica ? std::min(move_time, Clock::now() + kSilenceTimeout) : TimePoint::max();
-    const bool is_moved = (loss_count > 0 || Clock::now() >= move_time) &&
-                          MoveReplica(result, failed_host_name, MoveReason::kLoss).ok();
+    bool is_moved = false;
+    if (failure.ok()) {
+      is_moved = LeaveDrainingHost(result);
+      if (!is_moved) return absl::OkStatus();
+    } else {
+      move_time = has_intact_replica ? std::min(move_time, Clock::now() + kSilenceTimeout)
+                                     : TimePoint::max();
+      is_moved = (loss_count > 0 || Clock::now() >= move_time) &&
+                 MoveReplica(result, failed_host_name, MoveReason::kLoss).ok();
+    }
     if (!is_moved && !SleepUnlessStopped(kRetryDelay, stop_token_)) {
       return absl::CancelledError("the commit was canceled");
     }

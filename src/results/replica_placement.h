@@ -33,7 +33,8 @@ class ReplicaPlacement {
   absl::Status AvoidDrainingHosts(proto::ResultReference& result);
 
   // Returns once the two hosts that the ledger lists hold confirmed replicas, and replaces those
-  // that do not. Fails only after a stop request, the fork's removal, or the loss of both.
+  // that do not. It replaces another host that is draining too, if a ready one takes a copy. Fails
+  // only after a stop request, the fork's removal, or the loss of both.
   absl::Status ConfirmResult(proto::ResultReference result);
 
   // Copies `result` to a host that then replaces `host_name`. After a loss, the last resorts are
@@ -56,6 +57,9 @@ class ReplicaPlacement {
                                           const std::string& host_name, MoveReason reason);
 
  private:
+  absl::StatusOr<bool> IsOtherHostDraining(const std::string& host_name) const;
+  // Returns true if the ledger may list other hosts now.
+  bool LeaveDrainingHost(const proto::ResultReference& result);
   absl::StatusOr<std::vector<proto::HostRecord>> ListTargets(const proto::ResultRecord& record,
                                                              const std::string& host_name,
                                                              MoveReason reason) const;
