@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -47,5 +48,10 @@ struct CaptureRequest {
 // A step of a capture that has begun may outlast the deadline by this much. Abandoning it is safe,
 // but can make a blocking call of the guest fail with EINTR.
 inline constexpr Duration kCaptureStepGrace = 1s;
+
+// For a step that begins now. One that has lasted kCaptureStepGrace at `deadline` gets no more.
+inline TimePoint GetStepDeadline(TimePoint deadline) {
+  return std::clamp(Clock::now() + kCaptureStepGrace, deadline, deadline + kCaptureStepGrace);
+}
 
 }  // namespace flockfork

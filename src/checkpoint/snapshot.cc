@@ -46,9 +46,7 @@ class CaptureAttempt {
   void PostStep(absl::Status (ImageCapture::*step)(Arguments...), Arguments... arguments) {
     worker_.PostCall(std::bind_front(step, capture_, std::move(arguments)...));
   }
-  absl::Status WaitForSteps() {
-    return worker_.WaitForCalls(request_.deadline + kCaptureStepGrace);
-  }
+  absl::Status WaitForSteps() { return worker_.WaitForCalls(GetStepDeadline(request_.deadline)); }
   absl::Status CheckAgent(pid_t traced_tid) const;
   absl::Status TraceGuest();
   absl::Status StopAndCapture(GuestThreads& threads);

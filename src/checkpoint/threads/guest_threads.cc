@@ -243,7 +243,7 @@ absl::Status GuestThreads::StopShard(Shard& shard) const {
     if (!absl::IsNotFound(error)) status.Update(error);
   };
   for (const Tracee& tracee : shard.running_threads) record_error(tracee.Interrupt());
-  const TimePoint deadline = deadline_ + kCaptureStepGrace;
+  const TimePoint deadline = GetStepDeadline(deadline_);
   TimePoint check_time =
       skips_uninterruptible_threads_ ? Clock::now() + kSleepCheckInterval : deadline;
   for (const Tracee& tracee : std::exchange(shard.running_threads, {})) {

@@ -1,7 +1,8 @@
 #!/bin/bash
-# A thread of the parent waits in posix_spawn, where it cannot be stopped; ff_fork returns 1 s after its timeout.
+# A thread of the parent waits in posix_spawn, where it cannot be stopped; ff_fork returns after 1 s, although its timeout is 0.5 s.
 # Expected: it returns at its timeout. The control has no such thread.
 # Symptom: expected punctual, actual late
+# Race: the capture must begin before the timeout.
 . "$(dirname "$0")/../setup.sh" --hosts 2
 mkfifo fifo || exit 2
 cat >parent.c <<'C'
@@ -34,8 +35,8 @@ int main(void) {
   }
   ff_cluster* cluster;
   const double call_time = read_seconds();
-  if (ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 3000}, &cluster) > 0) return 0;
-  puts(read_seconds() - call_time < 3.9 ? "punctual" : "late");
+  if (ff_fork(&(ff_fork_options){.clone_count = 1, .timeout_ms = 500}, &cluster) > 0) return 0;
+  puts(read_seconds() - call_time < 0.95 ? "punctual" : "late");
   return getenv("CONTROL") == NULL && open("fifo", O_WRONLY) < 0;
 }
 C
