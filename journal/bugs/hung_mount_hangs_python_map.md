@@ -16,4 +16,5 @@ An item that hangs in its own code still hangs the job, as it would hang a plain
 **Test.** `test_item_on_a_hung_mount_runs_elsewhere`, which failed on the old code.
 
 **Open** (`hung_mount_hangs_only_clone_of_python_map.sh`, an expected failure). Without an idle clone the job still waits: with one clone, or once a contended pool has dismissed the others. So does a job with `timeout` alone,
-whose fork is not elastic. A successor for the only clone was not built.
+whose fork is not elastic. Two fixes were examined by reading, and not built. A successor would run further items beside the stalled one, although `clone_count` is 1, and the killed clone
+would then restart too. A kill without an idle clone would abort an item in a slow `fsync` although no other host may ever take it.

@@ -13,6 +13,7 @@ A full disk then gives `-ENOSPC`.
 **Cost.** Such an owner stalls for about 0.5 s first.
 
 **Remaining.** The daemon cannot tell a slow consumer from a thread that will never receive: `queue_blocks_submitter_beside_active_thread`.
-A call with a timeout still expires.
+A call with a timeout still expires. Lifting the limit after some time without a receive, or before the first one, was examined by reading and rejected:
+a consumer that starts late or pauses would then fill the disk and get `-ENOSPC`, where it now only delays the tasks.
 
 **Test.** `test_owner_without_a_receiving_thread_can_submit_every_task_first`. Its guest was seen to hang on the old daemon.

@@ -23,4 +23,5 @@ for 250 ms. The probe now checks each connection. `test_cancelled_receive_is_no_
 only if the clone has one that runtimes do not install by default. A futex wait on a private mapping, as in `pthread_join`, is idle.
 The test's clones now have both, and its case `none` was seen to fail on the old code. Whether a handler or a thread in a timed wait
 will ever send is undecidable, and failing such a receive was the first regression above. A `SIGALRM` handler without a pending alarm
-is decidable, but `/proc` does not show `ITIMER_REAL`. It stays open as `orphans_with_alarm_handler_wait_forever`.
+is decidable, but `/proc` does not show `ITIMER_REAL`. Letting the library read it was examined by reading and rejected: a value that is sent with the call misses a later `alarm` of another
+thread, and a check after the failure comes too late for the other clones. It stays open as `orphans_with_alarm_handler_wait_forever`.
