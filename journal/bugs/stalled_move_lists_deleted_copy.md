@@ -1,6 +1,6 @@
 # A stalled move listed a copy that an audit had deleted
 
-Found by a reviewer (a model) of [an earlier fix](audit_deletes_replica_that_drain_just_moved.md), by reading. A tester (a model) of the operator's tools ran the fourth order (`drained_host_receives_replica_in_transit`), and the model that fixed them read the last two.
+Found by a reviewer (a model) of [an earlier fix](audit_deletes_replica_that_drain_just_moved.md), by reading. A tester (a model) of the operator's tools ran the fourth order (`drained_host_receives_replica_in_transit`), and the model that fixed them read the last two. A reviewer (a model) ran the sixth (`commit_lists_host_drained_during_its_copy`).
 
 **Symptom.** `drain` returned while a file had one copy. In the fifth order, 256 finished jobs would be lost with no disk at fault.
 
