@@ -100,6 +100,29 @@ def test_jobs_for_the_drained_hosts_of_their_parent_block_no_other(site):
         site.run_command("wait", job_id)
 
 
+def test_drain_of_all_clone_hosts_ends_a_controller_whose_fork_is_queued(site):
+    def count_queued_forks():
+        return [row["state"] for row in site.pool.read_json("forks")].count("queued")
+
+    host = select_spare_host(site)
+    options = ("--cores=1", f"--clone-hosts={host}")
+    running_sample, gate_path = site.create_gated_sample()
+    running_process = site.start_map("host0", running_sample, *options)
+    site.wait_until_running(running_sample)
+    queued_process = site.start_map("host0", site.create_sample(), *options)
+    wait_until(lambda: count_queued_forks() == 1)
+    sample = site.create_sample()
+    job_id = site.submit_job(sample, *options)
+    wait_until(lambda: count_queued_forks() == 2)
+    with drain_spare_host(site):
+        gate_path.unlink()
+        assert running_process.wait(120) == 0
+        site.run_command("drain", host, timeout_seconds=60)
+        assert "is draining" in get_wait_reason(site, job_id)
+    site.assert_job_succeeds(job_id, sample)
+    assert queued_process.wait(120) == 0
+
+
 def test_job_is_refused_if_the_pool_lacks_the_hosts_of_its_parent(site):
     site.run_command("serve", "typo", "--detach", "--clone-hosts=hots1", "--", "cat", "{}")
     arguments = ("--detach", "--parent=typo", "--clones=1", *site.create_sample().format_options())

@@ -154,6 +154,8 @@ void ControllerSession::ServeProcess(const ControllerProcess& process,
     }
     if (const absl::Status status = watchdog.CheckController(update_); !status.ok()) {
       absl::StrAppend(update_.mutable_log_tail(), "flockfork: ", status.message(), "\n");
+      if (absl::IsFailedPrecondition(status))
+        return FailEpoch(status, proto::JobUpdate::POOL_FAULT);
       return FailEpoch(status, absl::IsDeadlineExceeded(status) ? proto::JobUpdate::STALL
                                                                 : proto::JobUpdate::ERROR);
     }

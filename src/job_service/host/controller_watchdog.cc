@@ -45,6 +45,7 @@ void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
     const bool is_partitioned = failure_count >= kMinFailedProbeCount &&
                                 Clock::now() >= first_failure_time + kPartitionTimeout;
     error = is_partitioned ? absl::UnavailableError(status.message()) : CheckStall(stop_token);
+    if (error.ok()) error = CheckDrain();
   }
   const absl::MutexLock lock(&mutex_);
   error_.Update(error);
@@ -55,9 +56,7 @@ void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
 absl::Status ControllerWatchdog::CheckNetwork() {
   if (record_.has_ending_state() || !context_.registry.HasLease()) return absl::OkStatus();
   FF_RETURN_IF_ERROR(CheckPeers(context_));
-  absl::ReleasableMutexLock lock(&mutex_);
-  const std::string fork_id = fork_id_;
-  lock.Release();
+  const std::string fork_id = GetForkId();
   if (!fork_id.empty() && fork_id != launched_fork_id_) {
     const auto fork =
         ForkStore(context_.etcd).ReadMember(fork_id, /*member_id=*/0, GetEtcdDeadline());
@@ -68,6 +67,28 @@ absl::Status ControllerWatchdog::CheckNetwork() {
   const auto host = context_.hosts.FindLiveHost(launch_host_.name(), GetEtcdDeadline());
   if (!host.ok() || host->incarnation() != launch_host_.incarnation()) return absl::OkStatus();
   return AddContext(PingHost(context_, *host), "no answer from the host that launched the image");
+}
+
+// The drain of this host waits for the controller, whose queued fork waits for the end of a drain.
+absl::Status ControllerWatchdog::CheckDrain() {
+  const auto hosts = context_.hosts.GetLiveHosts(GetEtcdDeadline());
+  const auto is_this_host_draining = [this](const proto::HostRecord& host) {
+    return host.is_draining() && host.host().name() == context_.GetHostName();
+  };
+  if (record_.has_ending_state() || !hosts.ok() ||
+      std::ranges::none_of(*hosts, is_this_host_draining) ||
+      !FilterUsableHosts(record_, *hosts).empty()) {
+    return absl::OkStatus();
+  }
+  const auto fork =
+      ForkStore(context_.etcd).ReadMember(GetForkId(), /*member_id=*/0, GetEtcdDeadline());
+  if (!fork.ok() || fork->record.phase() != proto::ForkRecord::QUEUED) return absl::OkStatus();
+  return absl::FailedPreconditionError("each of the job's clone hosts is down or draining");
+}
+
+std::string ControllerWatchdog::GetForkId() {
+  const absl::MutexLock lock(&mutex_);
+  return fork_id_;
 }
 
 std::string ControllerWatchdog::GetStallReason() {

@@ -21,12 +21,15 @@ class ControllerWatchdog {
   ControllerWatchdog(const HostContext& context, proto::JobRecord record);
 
   // Takes the controller's last update, and returns an error once it must be replaced. It is
-  // DeadlineExceeded for a stall. Never blocks.
+  // DeadlineExceeded for a stall, and FailedPrecondition if the job must wait as a record. Never
+  // blocks.
   absl::Status CheckController(const proto::JobUpdate& update);
 
  private:
   void RunProbes(const std::stop_token& stop_token);
   absl::Status CheckNetwork();
+  absl::Status CheckDrain();
+  std::string GetForkId();
   absl::Status CheckStall(const std::stop_token& stop_token);
   // Returns an empty string until the stall has lasted long enough for a replacement.
   std::string GetStallReason();
