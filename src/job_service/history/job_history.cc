@@ -51,7 +51,7 @@ absl::StatusOr<proto::JobRecordList> ReadList(const ReplicatedFiles& files,
   return absl::Status(
       list.status().code(),
       absl::StrFormat("a part of the job history is unreadable: %s. Bring back one of its hosts "
-                      "with its disk, or have root give its jobs up with `flockfork remove %s`",
+                      "with its disk, or have root give it up with `flockfork remove %s`",
                       list.status().message(), GetFileOwnerName(file.name())));
 }
 
@@ -119,8 +119,8 @@ absl::StatusOr<JobHistory::SegmentList> JobHistory::ListSegments() const {
   return SegmentList{std::move(segments), version.mod_revision()};
 }
 
-absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(
-    const proto::HistorySegment& segment) const {
+absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(const proto::HistorySegment& segment,
+                                                             bool reads_logs) const {
   const auto read_list = [&](const char* suffix) -> absl::StatusOr<proto::JobRecordList> {
     const absl::StatusOr<proto::ReplicatedFile> file = files_.FindFile(segment.name() + suffix);
     if (absl::IsNotFound(file.status())) return absl::AbortedError(file.status().message());
@@ -128,21 +128,24 @@ absl::StatusOr<proto::JobRecordList> JobHistory::ReadSegment(
     return ReadList(files_, *file);
   };
   FF_ASSIGN_OR_RETURN(proto::JobRecordList list, read_list(kSummariesSuffix));
-  const absl::StatusOr<proto::JobRecordList> logs = read_list(kLogsSuffix);
+  const absl::StatusOr<proto::JobRecordList> logs =
+      reads_logs ? read_list(kLogsSuffix) : proto::JobRecordList();
   if (!absl::IsDataLoss(logs.status())) FF_RETURN_IF_ERROR(logs.status());
   proto::JobRecordList remaining;
   for (int index = 0; index < list.records_size(); ++index) {
     proto::JobRecord& record = *list.mutable_records(index);
-    record.set_log_tail(logs.ok() && index < logs->records_size()
-                            ? logs->records(index).log_tail()
-                            : "flockfork: both replicas of this job's log are lost\n");
+    if (reads_logs) {
+      record.set_log_tail(logs.ok() && index < logs->records_size()
+                              ? logs->records(index).log_tail()
+                              : "flockfork: both replicas of this job's log are lost\n");
+    }
     if (!IsJobRemoved(segment, record.summary().job_id())) remaining.add_records()->Swap(&record);
   }
   return remaining;
 }
 
 absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
-    const proto::JobSummary& pattern) const {
+    const proto::JobSummary& pattern, bool reads_logs) const {
   const auto is_match = [&](const proto::JobRecord& record) {
     return record.summary().job_id() == pattern.job_id() ||
            (HoldsJobKey(record.summary()) &&
@@ -157,7 +160,7 @@ absl::StatusOr<std::optional<proto::JobRecord>> JobHistory::FindArchivedJob(
           std::ranges::count(segment.key_hashes(), key_hash) == 0) {
         continue;
       }
-      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment, reads_logs));
       const auto record = std::ranges::find_if(list.records(), is_match);
       if (record == list.records().end()) continue;
       result = *record;
@@ -173,7 +176,8 @@ absl::StatusOr<proto::JobRecord> JobHistory::FindJob(const std::string& job_id) 
   if (job.revision != 0) return std::move(job.record);
   proto::JobSummary pattern;
   pattern.set_job_id(job_id);
-  FF_ASSIGN_OR_RETURN(std::optional<proto::JobRecord> record, FindArchivedJob(pattern));
+  FF_ASSIGN_OR_RETURN(std::optional<proto::JobRecord> record,
+                      FindArchivedJob(pattern, /*reads_logs=*/true));
   if (!record.has_value()) return MakeJobNotFoundError(job_id);
   return *std::move(record);
 }
@@ -188,7 +192,8 @@ absl::StatusOr<std::optional<proto::JobSummary>> JobHistory::FindEarlierSubmissi
     FF_ASSIGN_OR_RETURN(job, store.ReadJob(entry.value(), GetEtcdDeadline()));
   }
   if (job.revision != 0) return job.record.summary();
-  FF_ASSIGN_OR_RETURN(const std::optional<proto::JobRecord> record, FindArchivedJob(summary));
+  FF_ASSIGN_OR_RETURN(const std::optional<proto::JobRecord> record,
+                      FindArchivedJob(summary, /*reads_logs=*/false));
   return record.has_value() ? std::optional(record->summary()) : std::nullopt;
 }
 
@@ -316,12 +321,21 @@ absl::Status JobHistory::RemoveLostSegment(const std::string& name) const {
     if (entry.mod_revision() == 0) {
       return absl::NotFoundError("the job history has no segment " + absl::CEscape(name));
     }
-    if (const auto segment = DecodeRecord<proto::HistorySegment>(entry);
-        segment.ok() && ReadSegment(*segment).ok()) {
+    const auto segment = DecodeRecord<proto::HistorySegment>(entry);
+    if (!segment.ok() || !ReadSegment(*segment, /*reads_logs=*/false).ok()) {
+      return DeleteSegment(name, /*deletes_files=*/false);
+    }
+    FF_ASSIGN_OR_RETURN(
+        const etcd::KeyValue listing,
+        JobStore(context_.etcd)
+            .ReadKey(kReplicatedFilePrefix + name + kLogsSuffix, GetEtcdDeadline()));
+    FF_ASSIGN_OR_RETURN(auto logs, DecodeRecord<proto::ReplicatedFile>(listing));
+    if (logs.replicas().empty() || files_.ReadFile(logs).ok()) {
       return absl::FailedPreconditionError(
           name + " is readable; remove its jobs one by one, or drain its hosts to move it");
     }
-    return DeleteSegment(name, /*deletes_files=*/false);
+    logs.clear_replicas();  // The audit lists a replica again if its host returns.
+    return files_.UpdateListing(listing, logs);
   });
 }
 
@@ -350,7 +364,8 @@ absl::Status JobHistory::RemoveJob(const std::string& job_id) const {
     etcd::TxnRequest request;
     for (proto::HistorySegment& segment : history.segments) {
       if (!MayContainJob(segment, job_id)) continue;
-      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list, ReadSegment(segment));
+      FF_ASSIGN_OR_RETURN(const proto::JobRecordList list,
+                          ReadSegment(segment, /*reads_logs=*/false));
       const auto is_job = [&](const auto& record) { return record.summary().job_id() == job_id; };
       if (std::ranges::none_of(list.records(), is_job)) continue;
       // The files do not change, because a backup of etcd may list them.

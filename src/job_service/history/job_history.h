@@ -43,7 +43,8 @@ class JobHistory {
   absl::Status ListJobs(const JobFilter& filter, const SummaryConsumer& consume) const;
   // The job is final.
   absl::Status RemoveJob(const std::string& job_id) const;
-  // Gives up the jobs of a segment. Refuses one that is readable.
+  // Gives up the jobs of a segment, or only their logs if the rest is readable. Refuses one that is
+  // readable.
   absl::Status RemoveLostSegment(const std::string& name) const;
 
   // Moves final records from etcd to new segments, and deletes what exceeds the limits.
@@ -57,9 +58,10 @@ class JobHistory {
 
   absl::StatusOr<SegmentList> ListSegments() const;
   // Omits the removed jobs. Returns Aborted if the segment has been deleted.
-  absl::StatusOr<proto::JobRecordList> ReadSegment(const proto::HistorySegment& segment) const;
-  absl::StatusOr<std::optional<proto::JobRecord>> FindArchivedJob(
-      const proto::JobSummary& pattern) const;
+  absl::StatusOr<proto::JobRecordList> ReadSegment(const proto::HistorySegment& segment,
+                                                   bool reads_logs) const;
+  absl::StatusOr<std::optional<proto::JobRecord>> FindArchivedJob(const proto::JobSummary& pattern,
+                                                                  bool reads_logs) const;
   absl::Status ListArchivedJobs(const JobFilter& filter, const SummaryConsumer& consume) const;
   // Runs `request`, or returns Aborted if the history no longer has `version`.
   absl::Status ChangeHistory(etcd::TxnRequest request, int64_t version) const;

@@ -177,6 +177,25 @@ TEST_F(JobHistoryTest, LostSegmentFailsTheCallsThatNeedItUntilItIsRemoved) {
   EXPECT_EQ(FindJobByKey(0, "key2"), "");
 }
 
+TEST_F(JobHistoryTest, SegmentKeepsItsJobsAndKeysIfOnlyTheHostsOfItsLogsAreDown) {
+  AddJobs(8);
+  const ReplicatedFiles files(context_);
+  auto [name, logs] = *GetValue(files.ListFiles("")).begin();
+  ASSERT_TRUE(name.ends_with(".logs"));
+  for (auto& replica : *logs.mutable_replicas()) *replica.mutable_host_name() += "-down";
+  GetValue(RunOperations(etcd_.GetClient(), {MakeRecordPut(kReplicatedFilePrefix + name, logs)},
+                         GetTestDeadline()));
+  EXPECT_TRUE(absl::IsUnavailable(history_.FindJob(job_ids_[2]).status()));
+  EXPECT_EQ(FindJobByKey(0, "key2"), job_ids_[2]);
+
+  ASSERT_OK(history_.RemoveLostSegment(GetFileOwnerName(name)));
+  EXPECT_TRUE(GetValue(files.FindFile(name)).replicas().empty());
+  EXPECT_TRUE(absl::IsFailedPrecondition(history_.RemoveLostSegment(GetFileOwnerName(name))));
+  EXPECT_EQ(CountJobs(), 8);
+  EXPECT_EQ(FindJobByKey(0, "key2"), job_ids_[2]);
+  EXPECT_TRUE(GetValue(history_.FindJob(job_ids_[2])).log_tail().ends_with("are lost\n"));
+}
+
 TEST_F(JobHistoryTest, ScrubReplacesEachCorruptOrUnreadableReplica) {
   AddJobs(12);
   const ReplicatedFiles files(context_);
