@@ -45,14 +45,15 @@ absl::flat_hash_map<uint64_t, HostLoad> CountLoad(const std::vector<ForkState>& 
   return loads;
 }
 
-// Returns the pinned images that get files from `host_name`, and that no parent has any more or has
+// Returns the pinned images that get files from `host`, and that no parent has any more or has
 // ever had. Only jobs use them. A detached parent never ends, so `drain` only names it.
 absl::StatusOr<std::set<std::string>> ListUnnamedImages(EtcdClient& etcd,
-                                                        const std::string& host_name) {
+                                                        const proto::HostReference& host) {
   FF_ASSIGN_OR_RETURN(const auto images, ImageCatalog(etcd).ListEntries(GetEtcdDeadline()));
   std::set<std::string> image_ids;
   for (const ImageCatalog::Entry& image : images) {
-    if (image.is_pinned && image.record.origin_host_name() == host_name) {
+    if (image.is_pinned && (image.record.origin_host_name() == host.name() ||
+                            image.record.origin_address() == host.address())) {
       image_ids.insert(image.record.image_id());
     }
   }
@@ -65,11 +66,11 @@ absl::StatusOr<std::set<std::string>> ListUnnamedImages(EtcdClient& etcd,
 // An attached job that has run needs its host even while it has no fork, as after the expiry of
 // the host's lease. A job with a stored image reads files from the host that stored it. An image
 // that no job or fork uses yet counts as the job that its submitter is about to create.
-absl::StatusOr<size_t> CountDependentJobs(EtcdClient& etcd, const std::string& host_name,
+absl::StatusOr<size_t> CountDependentJobs(EtcdClient& etcd, const proto::HostReference& host,
                                           const std::vector<ForkState>& forks) {
   FF_ASSIGN_OR_RETURN(const auto entries,
                       ReadAllEntries(etcd, kJobRecordPrefix, GetEtcdDeadline()));
-  FF_ASSIGN_OR_RETURN(const auto image_ids, ListUnnamedImages(etcd, host_name));
+  FF_ASSIGN_OR_RETURN(const auto image_ids, ListUnnamedImages(etcd, host));
   std::set<std::string> fork_ids;
   std::set<std::string> unused_image_ids = image_ids;
   for (const ForkState& fork : forks) {
@@ -81,7 +82,7 @@ absl::StatusOr<size_t> CountDependentJobs(EtcdClient& etcd, const std::string& h
     if (job.summary().is_detached()) return image_ids.contains(job.image_id());
     const std::string& fork_id = job.summary().fork_id();
     return fork_ids.contains(fork_id) ||
-           (!fork_id.empty() && job.controller_host_name() == host_name);
+           (!fork_id.empty() && job.controller_host_name() == host.name());
   };
   size_t job_count = 0;
   for (const etcd::KeyValue& entry : entries) {
@@ -146,8 +147,7 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
       FF_ASSIGN_OR_RETURN(const size_t replica_count, CountHostReplicas(etcd, reference.name()));
       host.set_replica_count(replica_count);
       if (host.is_up() && host.served_fork_count() == 0) {
-        FF_ASSIGN_OR_RETURN(const size_t job_count,
-                            CountDependentJobs(etcd, reference.name(), forks));
+        FF_ASSIGN_OR_RETURN(const size_t job_count, CountDependentJobs(etcd, reference, forks));
         host.set_served_fork_count(job_count);
       }
     }

@@ -129,9 +129,14 @@ absl::Status WaitUntilDrained(const AdminClient& client, const std::string& host
 }
 
 void WarnOfDependentParents(const AdminClient& client, const std::string& host_name) {
+  std::string address;  // A host serves the files of its detached parents under a new name too.
+  for (const auto& host : client.ListHosts().value_or(std::vector<proto::HostStatus>())) {
+    if (host.record().host().name() == host_name) address = host.record().host().address();
+  }
   for (const auto& parent : client.ListParents().value_or(std::vector<proto::ParentStatus>())) {
     const proto::ParentRecord& record = parent.record();
-    if (record.host().name() != host_name) continue;
+    const bool has_address = !address.empty() && record.host().address() == address;
+    if (record.host().name() != host_name && !has_address) continue;
     if (!record.image_id().empty()) {
       std::cerr << absl::StrFormat(
           "flockfork: the detached parent \"%s\" of uid %d gets the files that its image lacks "

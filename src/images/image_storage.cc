@@ -112,6 +112,7 @@ absl::Status StoreImage(const ClusterContext& context, const CapturedImage& imag
   FF_ASSIGN_OR_RETURN(ImageCatalog::Entry entry, catalog.ReadEntry(image_id, GetEtcdDeadline()));
   *entry.record.add_parts() = file;
   entry.record.set_origin_host_name(context.this_host.name());
+  entry.record.set_origin_address(context.this_host.address());
   FF_RETURN_IF_ERROR(catalog.UpdateRecord(entry, GetEtcdDeadline()));
   spdlog::info("image_id={} uid={} size_bytes={} stored on {}", image_id, entry.record.owner_uid(),
                file.size_bytes(), absl::StrJoin(file.replica_hosts(), " and "));

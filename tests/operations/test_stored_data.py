@@ -356,3 +356,20 @@ def test_move_of_an_image_checks_its_target_after_the_copy(create_pool, event):
     else:
         wait_until(find_outcome)
         assert any(target_directory.glob(FILE_PATTERNS["image"]))
+
+
+def test_drain_names_the_parent_and_waits_for_the_jobs_of_a_renamed_host(data):
+    pool = data.pool
+    pool.inject_fault("host0", "kill")
+    wait_until(lambda: "down" in [row["state"] for row in pool.read_json("hosts")])
+    path = pool.directory / "host0" / "flockforkd.toml"
+    path.write_text(re.sub("(?m)^host_name = .*", "host_name = 'new'", path.read_text()))
+    pool.inject_fault("host0", "restart")
+    wait_until(lambda: "new" in [row["host"] for row in pool.read_json("hosts")])
+    assert 'detached parent "files"' in pool.run_command("drain", "new", "--no-wait").stderr
+
+    pool.run_command("remove-parent", "files")
+    drain = pool.start_command("drain", "new")
+    assert "waiting for 0 clones, 1 served forks and 0 replicas\n" in drain.stderr
+    pool.run_command("kill", data.queued_job_id)
+    assert drain.wait(timeout=120) == 0
