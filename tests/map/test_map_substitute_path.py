@@ -76,6 +76,14 @@ def test_script_with_an_aligners_prefix_gets_no_single_lane(shared_pool, tmp_pat
     assert result.returncode == 1 and MISSING_SHIM_ERROR in result.stderr
 
 
+def test_script_with_an_aligners_prefix_has_the_profile_of_a_shell(shared_pool, tmp_path):
+    script_path = tmp_path / "STAR_align.sh"
+    script_path.write_text('#!/bin/bash\necho "$(wc -l <"$1")" >count; cat "$1"\n')
+    script_path.chmod(0o755)
+    result = MapJob(tmp_path, [str(script_path), "{}"], READS).run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "a shell redirects" in result.stderr
+
+
 @pytest.mark.parametrize("step, expected_status", [("busybox md5sum $0", 1), ("test -f $0", 0)])
 def test_static_shell_can_only_pass_the_path_on(shared_pool, tmp_path, step, expected_status):
     command = ["busybox", "sh", "-c", f"{step}; /bin/cat $0; true", "{}"]

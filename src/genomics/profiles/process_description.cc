@@ -123,18 +123,16 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
   return process;
 }
 
-bool IsScriptFile(const std::filesystem::path& path) {
-  if (std::error_code error; !is_regular_file(path, error)) return false;
-  std::ifstream file(path);
-  return file.get() == '#' && file.get() == '!';
-}
-
 bool IsScript(const ProcessDescription& process) {
   // The script's path can follow one argument of its #! line.
   const std::span arguments(process.arguments);
   return std::ranges::any_of(arguments.first(std::min<size_t>(2, arguments.size())),
                              [&process](const std::string& argument) {
-                               return IsScriptFile(process.LocateFile(argument));
+                               const std::filesystem::path path = process.LocateFile(argument);
+                               if (std::error_code error; !is_regular_file(path, error))
+                                 return false;
+                               std::ifstream file(path);
+                               return file.get() == '#' && file.get() == '!';
                              });
 }
 

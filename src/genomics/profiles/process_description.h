@@ -38,7 +38,6 @@ ProcessDescription DescribeProcess(pid_t pid, std::span<const ShimInput> inputs)
 
 // Returns whether `process` is the interpreter of a script with a #! line.
 bool IsScript(const ProcessDescription& process);
-bool IsScriptFile(const std::filesystem::path& path);
 
 // Splits `arguments` at the separators of --option=VALUE and of lists such as a.fq,b.fq.
 std::vector<std::string> SplitArgumentLists(std::span<const std::string> arguments);

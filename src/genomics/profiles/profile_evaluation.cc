@@ -26,16 +26,26 @@ bool MatchesProcess(const std::string& pattern, const ProcessDescription& proces
          MatchesGlob(pattern, process.executable_name);
 }
 
+// An aligner's wildcard is for its builds, such as STAR-avx2, and not for a script STAR_align.sh.
+bool MatchesProfile(const ProgramProfile& profile, const ProcessDescription& process) {
+  if (!MatchesProcess(profile.process_pattern, process)) return false;
+  return profile.split_safe_commands.empty() ||
+         MatchesProcess(absl::StrReplaceAll(profile.process_pattern, {{"*", ""}}), process) ||
+         !IsScript(process);
+}
+
 ProgramProfile FindProfile(const ProcessDescription& process, const ProfileOptions& options) {
   for (const ProgramProfile& profile : options.profiles) {
-    if (MatchesProcess(profile.process_pattern, process)) return profile;
+    if (MatchesProfile(profile, process)) return profile;
   }
   return {};
 }
 
 ProgramProfile FindProfileOfPath(const std::filesystem::path& path, const ProfileOptions& options) {
-  return FindProfile({.command_name = path.filename(), .executable_name = path.filename()},
-                     options);
+  // With its path as the first argument, a script is described like its interpreter.
+  return FindProfile(
+      {.command_name = path.filename(), .executable_name = path.filename(), .arguments = {path}},
+      options);
 }
 
 absl::Status CheckNamedReads(const ProgramProfile& profile, const ProcessDescription& process) {
@@ -145,12 +155,7 @@ std::vector<std::string> RemoveDecompressionOptions(std::vector<std::string> com
 
 bool IsKnownProgram(const std::string& path, const ProfileOptions& options) {
   const ProgramProfile profile = FindProfileOfPath(path, options);
-  if (!profile.child_process_names.empty()) return true;
-  // A wildcard is for the builds of a program, such as STAR-avx2, and not for STAR_align.sh.
-  const std::string exact_pattern = absl::StrReplaceAll(profile.process_pattern, {{"*", ""}});
-  return !profile.split_safe_commands.empty() &&
-         (!IsScriptFile(path) ||
-          MatchesGlob(exact_pattern, std::filesystem::path(path).filename()));
+  return !profile.split_safe_commands.empty() || !profile.child_process_names.empty();
 }
 
 bool MaySelectDecoderBySuffix(std::span<const std::string> command, const std::string& path,
