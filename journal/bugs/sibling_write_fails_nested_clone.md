@@ -10,7 +10,7 @@ Found by a tester (a model).
 answer has described the directory, its inode number decides.
 
 A reviewer (a model) showed that the false alarm had also covered a deletion in that directory. The whiteouts and new directories of its upper half now count as removed names, if the lower half has them.
-A deletion in a directory that the clone had changed before its fork stays unnoticed, as before (`nested_clone_misses_deleted_file.sh`): all whiteouts share one inode and so one time, and the clone's own files leave none.
+A directory that the clone had changed before its fork needed [a snapshot](nested_clone_misses_deleted_file.md).
 
 **Test.** `test_nested_fork_tells_a_first_write_from_a_new_directory`. The plain write failed on the old code; a deletion and a swapped or new directory must still fail the attempt.
 

@@ -200,6 +200,60 @@ def test_nested_fork_tells_a_first_write_from_a_new_directory(view, directory, s
     assert result == "first\n" or (is_replaced and "has changed on the parent's host" in result)
 
 
+NESTED_FORK_SETUP = """def evaluate_in_nested_clone(earlier_script, later_script, expression):
+    subprocess.run(earlier_script, shell=True, check=True, cwd="job")
+    with flockfork.fork(1, timeout=60, max_attempts=1) as nested:
+        if not nested.is_clone:
+            subprocess.run(later_script, shell=True, check=True, cwd="job")
+        nested.wait_barrier()
+        if nested.is_clone:
+            nested.commit_result(str(eval(expression)).encode())
+        elif nested.join_clones():
+            return nested.read_result(1).decode()
+        else:
+            return nested.get_member(1).failure_reason"""
+
+
+def evaluate_in_nested_clone(view, *arguments):
+    with view.start_fork(setup=NESTED_FORK_SETUP) as fork:
+        return fork.evaluate(f"evaluate_in_nested_clone{arguments}")
+
+
+@pytest.mark.parametrize(
+    "earlier_script, later_script",
+    [
+        ("touch data/output", "rm data/input"),
+        ("touch data/output; rm data/log", "mv data/input data/log"),
+        ("rm data/input; echo own >data/input", "rm data/input"),
+        ("rm -r data; mkdir data; echo own >data/input", "rm data/input; touch data/input"),
+        ("rm -r data; mv next data", ": >data/input"),
+        ("touch data/output", "rm -r data; touch data"),
+        (":", ": >data/input"),
+        (":", "rm data/input; touch data/input"),
+        (":", "rm -r data; echo text >data"),
+    ],
+)
+def test_nested_clone_takes_no_removed_file_for_absent_or_empty(view, earlier_script, later_script):
+    view.run_script(
+        "mkdir -p job/data job/next; cd job; echo old | tee data/log data/input >next/input"
+    )
+    expression = "[os.path.getsize(path) for path in glob.glob('job/data/in*')]"
+    result = evaluate_in_nested_clone(view, earlier_script, later_script, expression)
+    assert result == "[4]" or "has changed on the parent's host" in result
+
+
+def test_nested_clone_scans_a_directory_that_its_parent_keeps_writing(view):
+    view.run_script("mkdir -p job/old; cd job; touch flag; echo text | tee deleted log >input")
+    earlier_script = "rm -r deleted old; mkdir own; touch empty own/file output; ln -s x link"
+    later_script = """touch part temporary; mv part done; rm temporary; mkdir old; touch deleted
+        : >>flag; echo b | tee -a log >>output; touch own/new"""
+    expression = """(sorted(name for name in os.listdir('job') if os.lstat(f'job/{name}')),
+        [Path('job', name).read_text() for name in ('input', 'empty', 'own/file')])"""
+    result = evaluate_in_nested_clone(view, earlier_script, later_script, expression)
+    names = "deleted done empty flag input link log old output own".split()
+    assert result == str((names, ["text\n", "", ""]))
+
+
 def test_host_keeps_its_identity_sockets_and_scratch_space(run_pool, tmp_path):
     scratch = tmp_path / "scratch"
     scratch.mkdir()

@@ -17,7 +17,6 @@
 #include "files/source/change_times.h"
 #include "files/source/removed_names.h"
 #include "files/system_files.h"
-#include "files/view/copied_directories.h"
 #include "process/mounts.h"
 #include "protocol/framing.h"
 
@@ -124,8 +123,9 @@ void ReaderPool::ReleaseReader(std::unique_ptr<Reader> reader) {
 void ReaderPool::StartRemovalWatch() {
   if (roots_->mount_watch == nullptr) return;
   absl::call_once(removal_watch_flag_, [this] {
-    removal_watch_.emplace(roots_->directories.at("/").Get(),
-                           roots_->mount_watch->GetInitialMounts());
+    const MountTable& mounts = roots_->mount_watch->GetInitialMounts();
+    removal_watch_.emplace(roots_->directories.at("/").Get(), mounts);
+    overlay_snapshot_.emplace(mounts, roots_->fork_time_ns);
   });
 }
 
@@ -175,7 +175,7 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
 // No watch covers the overlay of a parent that is a clone.
 absl::Status ReaderPool::ApplyWhiteouts(const proto::FileQuery& query,
                                         proto::FileAnswer& answer) const {
-  if (roots_->mount_watch == nullptr || query.kind() == proto::FileQuery::BLOCK) {
+  if (!overlay_snapshot_.has_value() || query.kind() == proto::FileQuery::BLOCK) {
     return absl::OkStatus();
   }
   const bool is_lookup = query.kind() == proto::FileQuery::ATTRIBUTES;
@@ -184,12 +184,15 @@ absl::Status ReaderPool::ApplyWhiteouts(const proto::FileQuery& query,
       is_lookup ? std::filesystem::path(query.path()).parent_path().native() : query.path();
   const MountEntry& mount = roots_->mount_watch->GetInitialMounts().FindMount(path);
   if (mount.file_system_type != "overlay") return absl::OkStatus();
-  const RemovalWatch::Names names =
-      ListNamesRemovedSince(query.expected_version().device(),
-                            RebasePath(path, mount.mount_point, mount.root), roots_->fork_time_ns);
+  const std::string entry_name = is_lookup ? std::filesystem::path(query.path()).filename() : "";
+  if (is_lookup && entry_name.empty()) return absl::OkStatus();
+  const std::optional<RemovalWatch::Names> names = overlay_snapshot_->ListRemovedNames(
+      query.expected_version().device(), RebasePath(path, mount.mount_point, mount.root),
+      entry_name);
   const auto get_state = [&](const std::string& name) {
-    const auto entry = names.find(name);
-    if (entry == names.end()) return RemovalWatch::NameState::kNotRemoved;
+    if (!names.has_value()) return RemovalWatch::NameState::kRemovedFile;
+    const auto entry = names->find(name);
+    if (entry == names->end()) return RemovalWatch::NameState::kNotRemoved;
     return entry->second ? RemovalWatch::NameState::kRemovedDirectory
                          : RemovalWatch::NameState::kRemovedFile;
   };

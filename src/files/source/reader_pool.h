@@ -14,6 +14,7 @@
 #include "files/source/mapped_writes.h"
 #include "files/source/name_log.h"
 #include "files/source/removal_watch.h"
+#include "files/view/copied_directories.h"
 
 namespace flockfork {
 
@@ -61,6 +62,7 @@ class ReaderPool final : public FileOrigin {
   std::optional<NameLog> name_log_;
   absl::once_flag removal_watch_flag_;
   std::optional<RemovalWatch> removal_watch_;
+  std::optional<OverlaySnapshot> overlay_snapshot_;
   std::optional<MappedWriteWatch> mapped_write_watch_;
 
   absl::Mutex mutex_;
