@@ -87,6 +87,21 @@ def test_descriptor_never_misses_a_write_by_name(view, position):
     assert result == "old+new"[position:] or SECOND_COPY_MESSAGE in result["failure"]
 
 
+def test_descriptor_never_misses_a_write_that_keeps_the_size_and_time(view):
+    view.run_script("printf old >table; printf new >next; touch -r table next")
+    with view.start_fork(setup="fd = os.open('table', os.O_RDONLY)") as fork:
+        result = fork.evaluate("os.system('cp -p next table') or os.pread(fd, 9, 0).decode()")
+    assert result == "new" or SECOND_COPY_MESSAGE in str(result), result
+
+
+def test_descriptor_survives_an_open_for_writing_and_a_new_mode(view):
+    view.run_script("printf old >table")
+    with view.start_fork(setup="fd = os.open('table', os.O_RDONLY)") as fork:
+        script = "cat 0<>table; chmod 600 table; ln table backup; rm table"
+        expression = f"subprocess.getoutput({script!r}), os.pread(fd, 9, 0).decode()"
+        assert fork.evaluate(expression) == ["old", "old"]
+
+
 @pytest.mark.parametrize("script", ["cat table", "mv table old", "echo new >next; mv next table"])
 def test_descriptor_survives_a_read_a_rename_and_a_replacement(view, script):
     view.run_script("printf old >table")

@@ -32,6 +32,21 @@ bool StartOpenWatch(int fd) {
          errno != EEXIST;
 }
 
+// Returns the same watch descriptor until the next write to the file, or -1 after an error.
+int AddWriteWatch(int fd) {
+  static const int kInotifyFd = inotify_init1(IN_CLOEXEC);
+  return inotify_add_watch(kInotifyFd, absl::StrCat("/proc/self/fd/", fd).c_str(),
+                           IN_MODIFY | IN_ONESHOT);
+}
+
+// A program can restore the modification time, and a write through a mapping is no event.
+std::function<bool()> CreateWriteCheck(int fd) {
+  return [fd, size_and_time = ReadSizeAndTime(fd), watch_descriptor = AddWriteWatch(fd)] {
+    return ReadSizeAndTime(fd) != size_and_time ||
+           (watch_descriptor >= 0 && AddWriteWatch(fd) != watch_descriptor);
+  };
+}
+
 bool HaveEqualContents(int named_fd, int memory_fd) {
   const UniqueFd named_file = ReopenFile(named_fd, O_RDONLY);
   std::vector<std::byte> left(kComparedBytes);
@@ -51,8 +66,9 @@ bool HaveEqualContents(int named_fd, int memory_fd) {
 
 void SecondCopies::AddDescriptor(std::string path, UniqueFd named_file,
                                  std::function<bool()> was_read) {
-  const auto size_and_time = ReadSizeAndTime(named_file.Get());
-  entries_.push_back({std::move(path), std::move(named_file), size_and_time, std::move(was_read)});
+  const int fd = named_file.Get();
+  entries_.push_back(
+      {std::move(path), std::move(named_file), CreateWriteCheck(fd), std::move(was_read)});
 }
 
 void SecondCopies::AddSharedFile(std::string path, UniqueFd named_file, UniqueFd memory_file,
@@ -67,16 +83,13 @@ void SecondCopies::AddSharedFile(std::string path, UniqueFd named_file, UniqueFd
       return result->second = result->second || StartOpenWatch(fd);
     };
   }
-  entries_.push_back({std::move(path), std::move(named_file), ReadSizeAndTime(fd),
+  entries_.push_back({std::move(path), std::move(named_file), CreateWriteCheck(fd),
                       std::move(was_opened), std::move(memory_file), is_writable});
 }
 
 bool SecondCopies::Entry::HasDiverged() const {
   // A write to memory sets no timestamp.
-  if (!uses_both() ||
-      (!is_writable && ReadSizeAndTime(named_file.Get()) == initial_size_and_time)) {
-    return false;
-  }
+  if (!uses_both() || (!is_writable && !was_written())) return false;
   return !memory_file.IsValid() || !HaveEqualContents(named_file.Get(), memory_file.Get());
 }
 

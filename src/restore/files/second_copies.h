@@ -29,7 +29,7 @@ class SecondCopies {
 
     std::string path;
     UniqueFd named_file;
-    std::pair<int64_t, int64_t> initial_size_and_time;
+    std::function<bool()> was_written;  // By name.
     std::function<bool()> uses_both;
     UniqueFd memory_file;
     bool is_writable = false;
