@@ -102,7 +102,8 @@ def test_write_to_a_shared_mount_of_an_unknown_type_fails_the_clone(run_pool, en
         with view.start_fork() as fork:
             script = "touch private $(mktemp); rm $(mktemp -p ../work)"
             assert fork.evaluate(f"os.system({script!r})") == 0
-            assert fork.evaluate("cluster.commit_result(b'')") is None
+            fork.evaluate("cluster.commit_result(b'done')")  # The commit can precede the reply.
+            assert fork.evaluate("cluster.read_result(1).decode()", member_id=0) == "done"
         with view.start_fork(attempts=2) as fork:
             assert fork.evaluate("os.system('mkdir ../work/new; touch ../work/new/part')") == 0
             reason = fork.evaluate(ending)["failure"]
