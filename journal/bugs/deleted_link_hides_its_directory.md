@@ -8,10 +8,11 @@ Found by a tester (a model) of the core.
 
 **Fix.** A removed name has no type, so a walk looks it up and fails the attempt. Only a name with a `.`, `~` or `#` is still listed as a file. The first version
 exempted only short extensions, and a reviewer (a model) failed walks with `job.stderr` and `notes.txt~`.
+A name also has no type if only links and directories have its extension in that listing, as for one of several `*.zarr`.
 
-**Test.** `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
+**Test.** `test_change_does_not_pass_for_an_absent_file` and `test_deleted_link_among_links_with_its_extension_is_not_skipped`, seen to fail on the old code.
 
 **Cost.** A walk fails in a directory that has lost a file without such a character, like `core` (`deleted_file_without_extension_fails_walk.sh`). That regression stays, because a silently skipped sample was worse.
 
-**Open** for a link with such a name, such as `a.zarr` (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
+**Open** for a link with such a name, such as `a.zarr`, that no remaining link or directory shares, or that a file does (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
 the exception, each deleted log fails `find` and `os.walk` again.

@@ -345,6 +345,18 @@ def test_change_does_not_pass_for_an_absent_file(view, script, expression, other
         assert CHANGE_MESSAGE in fork.evaluate(expression)["failure"]
 
 
+def test_deleted_link_among_links_with_its_extension_is_not_skipped(view):
+    view.run_script(
+        "mkdir run samples logs; touch run/reads logs/1.log logs/2.log; ln -s 2.log logs/last.log;"
+        "ln -s ../run samples/a.zarr; ln -s ../run samples/b.zarr"
+    )
+    with view.start_fork() as fork:
+        view.run_script("rm samples/a.zarr logs/1.log")
+        assert fork.evaluate("len(list(os.walk('logs')))") == 1
+        result = fork.evaluate("len(glob.glob('samples/*/reads'))")
+    assert result == 2 or CHANGE_MESSAGE in str(result), result
+
+
 def test_outputs_that_renames_have_created_fail_no_directory_walk(view):
     view.run_script("mkdir job; cd job; touch input job.stderr job.o123 notes~")
     setup = """def publish_outputs():

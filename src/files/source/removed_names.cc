@@ -1,5 +1,6 @@
 #include "files/source/removed_names.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <dirent.h>
 #include <sys/stat.h>
 
@@ -21,11 +22,32 @@ bool HidesRemoval(const proto::FileAttributes& successor, NameState state) {
          (S_ISREG(successor.mode()) && successor.version().size_bytes() == 0);
 }
 
+std::string GetExtension(const std::string& name) {
+  return std::filesystem::path(name).extension();
+}
+
+// Returns the extensions that only links and directories have in `listing`.
+absl::flat_hash_set<std::string> ListLinkExtensions(const proto::FileAnswer& listing) {
+  absl::flat_hash_set<std::string> extensions;
+  for (const proto::FileAnswer::Entry& entry : listing.entries()) {
+    if (entry.type() == DT_LNK || entry.type() == DT_DIR)
+      extensions.insert(GetExtension(entry.name()));
+  }
+  for (const proto::FileAnswer::Entry& entry : listing.entries()) {
+    if (entry.type() == DT_REG) extensions.erase(GetExtension(entry.name()));
+  }
+  extensions.erase("");
+  return extensions;
+}
+
 // fanotify does not tell a file from a link, which a walk can follow to a directory. Without a
 // type, each walk looks the name up and fails. A name such as job.log or notes~ is taken for a
-// file.
-uint32_t GuessFileType(const std::string& name) {
-  return name.find_first_of(".~#") != std::string::npos ? DT_REG : DT_UNKNOWN;
+// file, unless its extension is in `link_extensions`.
+uint32_t GuessFileType(const std::string& name,
+                       const absl::flat_hash_set<std::string>& link_extensions) {
+  const bool is_file = name.find_first_of(".~#") != std::string::npos &&
+                       !link_extensions.contains(GetExtension(name));
+  return is_file ? DT_REG : DT_UNKNOWN;
 }
 
 }  // namespace
@@ -61,6 +83,8 @@ absl::Status AddRemovedNames(const proto::FileQuery& query,
       entry.clear_attributes();
     }
   }
+  if (removed_names->empty()) return absl::OkStatus();
+  const absl::flat_hash_set<std::string> link_extensions = ListLinkExtensions(answer);
   const int listed_count = entries.size();
   for (const auto& [name, is_directory] : *removed_names) {
     if (IsTransientFile(name)) continue;
@@ -73,7 +97,7 @@ absl::Status AddRemovedNames(const proto::FileQuery& query,
     }
     proto::FileAnswer::Entry& entry = *entries.Add();
     entry.set_name(name);
-    entry.set_type(is_directory ? uint32_t{DT_DIR} : GuessFileType(name));
+    entry.set_type(is_directory ? uint32_t{DT_DIR} : GuessFileType(name, link_extensions));
     entry.set_inode(UINT32_MAX);  // readdir(3) skips the inode number 0.
     entry.set_listing_index(entries.size() - 1);
   }
