@@ -13,5 +13,24 @@ The same test applies to each denial in a directory that was described earlier. 
 
 **Cost.** `ls -l` fails beside another user's unreadable file that has been renamed since the fork.
 
-**Open,** as a reviewer (a model) showed (`changed_mode_still_hides_files.sh`): a lost permission to execute or write still gives `EACCES`, as does a `chmod` that a write has followed. The first has the attributes of
-any renamed or linked data file, so its refusal would fail `ls -l` beside each of those. The second has those of another user's log.
+## The permissions to execute and write
+
+A reviewer (a model) showed that a program without its permission to execute made a shell run the next one of `PATH`, and that a write after a `chmod` hid it.
+
+**Cause.** The first has the timestamps of any renamed or linked data file, and the second those of another user's log.
+
+**Fix.** The watch for deletions already gets `FAN_ATTRIB`, which a rename, link or write does not give to a name. After that event, the lookup of an old file fails the attempt if the parent may not:
+
+| Access | To |
+|---|---|
+| Read | Any file, or a directory that others may not search |
+| Search | A directory that was described earlier |
+| Execute | A file that starts with `#!` or is ELF, or that has no extension and has not been written since |
+| Write | Its own file that has not been written since |
+
+**Test.** `test_file_that_has_lost_a_permission_is_not_denied`, and the cases with `chmod 700` and `touch` of the first two tests above, seen to fail on the old code. `test_renames_links_and_modes_of_data_files_fail_no_long_listing` covers ordinary work.
+
+**Cost.** The event does not tell `chmod` from `chown` or `touch`. After any of them, `stat` fails the attempt for such a file even if it never had the permission. Its open has failed before. The host keeps 200,000 of these events, in 4 MB,
+and beyond that assumes one.
+
+**Open** (`changed_mode_still_hides_files.sh`) for other files, and on file systems without the watch. Every data file lacks the permission to execute, so `ls -l` would fail after each `chmod g+w`.

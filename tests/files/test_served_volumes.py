@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from containers import GROUP_ID
+from containers import GROUP_ID, USER_ID
 from file_views import AS_USER, MIRROR, run_view_pool
 
 CHANGE_MESSAGE = "has changed on the parent's host"
@@ -332,6 +332,7 @@ def test_listing_of_a_written_directory_needs_none_of_its_removed_files(view, ex
         ("chmod 711 data", "glob.glob('job/data/*')"),
         ("find data -type f -delete; mkdir new; mv -T new data", "os.listdir('job/data')"),
         ("chmod 0 data", "os.path.exists('job/data/input')"),
+        ("chmod 700 data; touch data/log", "os.path.exists('job/data/input')"),
     ],
 )
 @pytest.mark.parametrize("other_count", [0, 600])
@@ -355,6 +356,40 @@ def test_deleted_link_among_links_with_its_extension_is_not_skipped(view):
         assert fork.evaluate("len(list(os.walk('logs')))") == 1
         result = fork.evaluate("len(glob.glob('samples/*/reads'))")
     assert result == 2 or CHANGE_MESSAGE in str(result), result
+
+
+@pytest.mark.parametrize(
+    "script, expression",
+    [
+        ("chmod -x tool", "os.access('job/tool', os.X_OK)"),
+        ("chmod -x tool.sh; echo >>tool.sh", "os.access('job/tool.sh', os.X_OK)"),
+        ("chmod 0 input.fq; echo >>input.fq", "os.access('job/input.fq', os.R_OK)"),
+        ("chmod -w input.fq", "os.access('job/input.fq', os.W_OK)"),
+    ],
+)
+def test_file_that_has_lost_a_permission_is_not_denied(view, script, expression):
+    view.run_script(
+        "mkdir job; cd job; echo : | tee tool >input.fq; echo '#!/bin/sh' >tool.sh; chmod +x tool*;"
+        f"chown {USER_ID} input.fq"
+    )
+    with view.start_fork(prefix=AS_USER) as fork:
+        view.run_script(f"cd job; {script}")
+        result = fork.evaluate(expression)
+    assert result is True or CHANGE_MESSAGE in str(result), result
+
+
+def test_renames_links_and_modes_of_data_files_fail_no_long_listing(view):
+    view.run_script(
+        "mkdir job; cd job; echo '#!/bin/sh' | tee moved.sh linked.sh >tool; chmod +x tool;"
+        "echo text | tee notes progress >output.txt"
+    )
+    with view.start_fork(prefix=AS_USER) as fork:
+        view.run_script(
+            "cd job; mv moved.sh renamed.sh; ln linked.sh notes ..; touch progress;"
+            "chmod g+w tool output.txt; cp -p linked.sh new.sh; chmod 644 new.sh"
+        )
+        names = "renamed.sh linked.sh tool notes progress output.txt new.sh"
+        assert fork.evaluate(f"os.system('cd job; ls -l {names} >/dev/null')") == 0
 
 
 def test_outputs_that_renames_have_created_fail_no_directory_walk(view):
@@ -427,7 +462,9 @@ def test_merged_events_of_new_files_fail_no_directory_scan(view, change):
         fork.assert_clone_equals_parent("{name: os.path.getsize(name) for name in os.listdir()}")
 
 
-@pytest.mark.parametrize("script", ["chmod 700 job", "chmod 711 job/data"])
+@pytest.mark.parametrize(
+    "script", ["chmod 700 job", "chmod 711 job/data", "chmod 700 job/data; touch job/data/log"]
+)
 def test_directory_that_is_closed_after_its_lookup_hides_no_file(view, script):
     view.run_script("mkdir -p job/data; echo text >job/data/input")
     with view.start_fork(prefix=AS_USER) as fork:

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <elf.h>
 #include <fcntl.h>
 #include <linux/btrfs.h>
 #include <linux/btrfs_tree.h>
@@ -105,6 +106,14 @@ bool IsEmptiedInEnclosingView(int directory_fd, const char* name,
   }
   const UniqueFd file(openat(directory_fd, name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   return !file.IsValid() && errno == ESTALE;
+}
+
+bool HasProgramHeader(int directory_fd, const char* name) {
+  const UniqueFd file(
+      openat(directory_fd, name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  std::string header(SELFMAG, '\0');
+  return pread(file.Get(), header.data(), header.size(), /*offset=*/0) > 0 &&
+         (header.starts_with("#!") || header == ELFMAG);
 }
 
 }  // namespace
@@ -325,6 +334,21 @@ bool FileDescriber::HasRenamedPredecessor(int directory_fd, const struct statx& 
   });
 }
 
+// Nearly every data file lacks the permission to execute, and touch(1) sets both timestamps.
+bool FileDescriber::LacksUsualPermission(int directory_fd, const char* name,
+                                         const proto::FileAttributes& attributes) const {
+  const auto is_denied = [&](int permission) {
+    return faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 &&
+           errno == EACCES;
+  };
+  const proto::InodeVersion& version = attributes.version();
+  const bool is_written = version.change_time_ns() == version.modification_time_ns();
+  const bool is_owner = attributes.uid() == setup_.credentials().user_ids(kFileSystemIdIndex);
+  if (is_denied(R_OK) || (!is_written && is_owner && is_denied(W_OK))) return true;
+  return is_denied(X_OK) &&
+         ((!is_written && !absl::StrContains(name, '.')) || HasProgramHeader(directory_fd, name));
+}
+
 void FileDescriber::DescribeChange(int directory_fd, const char* name,
                                    proto::FileAttributes& attributes) const {
   const proto::InodeVersion& version = attributes.version();
@@ -339,6 +363,12 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
   if (kind == FileSystemKind::kImmutable) return;
   if (!S_ISDIR(attributes.mode()) || IsAfterFork(version.birth_time_ns())) {
     attributes.set_has_changed(true);
+    // The daemon knows whether the change was one of its attributes.
+    if (S_ISREG(attributes.mode()) && kind != FileSystemKind::kOther &&
+        version.birth_time_ns() != 0 && !IsAfterFork(version.birth_time_ns()) &&
+        LacksUsualPermission(directory_fd, name, attributes)) {
+      attributes.set_handle(GetFileHandle(file.Get()));
+    }
     return;
   }
   // A change of the entries sets both timestamps. A rename sets only one, and those of the

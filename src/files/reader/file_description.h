@@ -48,6 +48,9 @@ class FileDescriber {
   // `status` is that of `directory_fd`.
   bool HasRenamedPredecessor(int directory_fd, const struct statx& status,
                              std::string_view name) const;
+  // Whether the calling process lacks a permission that such a regular file usually grants.
+  bool LacksUsualPermission(int directory_fd, const char* name,
+                            const proto::FileAttributes& attributes) const;
   void DescribeChange(int directory_fd, const char* name, proto::FileAttributes& attributes) const;
 
   const proto::FileReaderSetup setup_;

@@ -283,13 +283,18 @@ absl::Status FileReader::ReadBlock(const proto::FileQuery& query, proto::FileRes
 }
 
 // The denial comes from the deepest directory that the parent can still reach.
-bool FileReader::IsDenialNew(const std::string& path) const {
+absl::Status FileReader::CheckDenial(const std::string& path, proto::FileAnswer& answer) const {
   for (std::filesystem::path directory = path;; directory = directory.parent_path()) {
-    if (const auto held = directories_.find(directory); held != directories_.end()) {
-      return describer_.MayHaveLostAccess(held->second.Get(), "", X_OK);
-    }
-    const UniqueFd fd = OpenPath(directory, O_PATH | O_DIRECTORY);
-    if (fd.IsValid()) return describer_.MayHaveLostAccess(fd.Get(), "", X_OK);
+    const auto held = directories_.find(directory);
+    const bool is_held = held != directories_.end();
+    const UniqueFd opened = is_held ? UniqueFd() : OpenPath(directory, O_PATH | O_DIRECTORY);
+    if (!is_held && !opened.IsValid()) continue;
+    const int fd = is_held ? held->second.Get() : opened.Get();
+    if (describer_.MayHaveLostAccess(fd, "", X_OK)) return MakeChangedFileError(path);
+    // A later write can hide a change of the mode, which the daemon's watch has seen.
+    const bool is_denied = faccessat(fd, "", X_OK, AT_EMPTY_PATH | AT_EACCESS) != 0;
+    answer.set_directory_handle(is_denied ? describer_.GetChangedDirectoryHandle(fd) : "");
+    return absl::OkStatus();
   }
 }
 
@@ -305,8 +310,8 @@ absl::StatusOr<proto::FileResult> FileReader::AnswerQuery(const proto::FileQuery
   } else {
     FF_RETURN_IF_ERROR(ReadEntries(query, *result.mutable_answer()));
   }
-  if (result.answer().error_number() == EACCES && IsDenialNew(query.path())) {
-    return MakeChangedFileError(query.path());
+  if (result.answer().error_number() == EACCES) {
+    FF_RETURN_IF_ERROR(CheckDenial(query.path(), *result.mutable_answer()));
   }
   return result;
 }

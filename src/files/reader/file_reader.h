@@ -36,7 +36,8 @@ class FileReader {
   void DescribeMountAccess(const std::string& path, proto::FileAnswer& answer) const;
   absl::Status ReadEntries(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   absl::Status ReadBlock(const proto::FileQuery& query, proto::FileResult& result) const;
-  bool IsDenialNew(const std::string& path) const;
+  // For an answer with EACCES. Its directory_handle becomes that of the directory that denies.
+  absl::Status CheckDenial(const std::string& path, proto::FileAnswer& answer) const;
 
   const FileDescriber describer_;
   const std::map<std::string, UniqueFd> directories_;

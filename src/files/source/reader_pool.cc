@@ -160,6 +160,10 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
   const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
   if (handle.empty() || !removal_watch_.has_value()) return absl::OkStatus();
+  if (answer.error_number() == EACCES) {
+    return removal_watch_->HasAttributeChange(handle) ? MakeChangedFileError(query.path())
+                                                      : absl::OkStatus();
+  }
   const auto get_state = [&](const std::string& name) {
     const RemovalWatch::NameState state = name_log_.has_value()
                                               ? name_log_->GetNameState(query, name)
@@ -231,14 +235,22 @@ void ReaderPool::ApplyRenameWatch(const std::string& path,
   attributes.clear_handle();
 }
 
-void ReaderPool::CompleteAttributes(const proto::FileQuery& query, const std::string& path,
-                                    proto::FileAttributes& attributes) const {
+absl::Status ReaderPool::CompleteAttributes(const proto::FileQuery& query, const std::string& path,
+                                            proto::FileAttributes& attributes) const {
+  const bool is_closed = !attributes.is_readable() && (attributes.mode() & S_IXOTH) == 0;
+  const bool is_file = S_ISREG(attributes.mode());
+  if ((is_file || is_closed) && !attributes.handle().empty() && removal_watch_.has_value() &&
+      !IsTransientFile(path) && removal_watch_->HasAttributeChange(attributes.handle())) {
+    return MakeChangedFileError(path);
+  }
+  if (is_file) attributes.clear_handle();
   ApplyRenameWatch(path, attributes);
   const bool is_entry = query.kind() == proto::FileQuery::ATTRIBUTES || path != query.path();
   if (name_log_.has_value() && is_entry && !roots_->directories.contains(path) &&
       name_log_->IsOtherDirectory(query, std::filesystem::path(path).filename(), attributes)) {
     attributes.set_has_changed(true);
   }
+  return absl::OkStatus();
 }
 
 // Finds the writes that the reader's comparison of timestamps has missed.
@@ -278,11 +290,14 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
     FF_RETURN_IF_ERROR(CheckBlock(query, result));
     answer.set_digest(ComputeDigest(result.data()));
   }
-  if (answer.has_attributes())
-    CompleteAttributes(query, query.path(), *answer.mutable_attributes());
+  if (answer.has_attributes()) {
+    FF_RETURN_IF_ERROR(CompleteAttributes(query, query.path(), *answer.mutable_attributes()));
+  }
   for (proto::FileAnswer::Entry& entry : *answer.mutable_entries()) {
     if (!entry.has_attributes()) continue;
-    CompleteAttributes(query, JoinPath(query.path(), entry.name()), *entry.mutable_attributes());
+    const std::string path = JoinPath(query.path(), entry.name());
+    if (!CompleteAttributes(query, path, *entry.mutable_attributes()).ok())
+      entry.clear_attributes();
   }
   const bool has_directory_changed = !answer.directory_handle().empty();
   FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));

@@ -44,9 +44,10 @@ class ReaderPool final : public FileOrigin {
   absl::Status CheckMount(const proto::FileQuery& query) const;
   bool IsCopiedSinceFork(const std::string& path, const proto::FileAttributes& attributes) const;
   void ApplyRenameWatch(const std::string& path, proto::FileAttributes& attributes) const;
-  // `path` is that of `query` or of one of its entries.
-  void CompleteAttributes(const proto::FileQuery& query, const std::string& path,
-                          proto::FileAttributes& attributes) const;
+  // `path` is that of `query` or of one of its entries. Fails for a file that can have lost a
+  // permission, since a clone's kernel would deny the access without a request to the view.
+  absl::Status CompleteAttributes(const proto::FileQuery& query, const std::string& path,
+                                  proto::FileAttributes& attributes) const;
   absl::Status CheckBlock(const proto::FileQuery& query, proto::FileResult& result) const;
   absl::Status ApplyRemovalWatch(const proto::FileQuery& query, proto::FileAnswer& answer) const;
   absl::Status ApplyWhiteouts(const proto::FileQuery& query, proto::FileAnswer& answer) const;

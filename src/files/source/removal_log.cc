@@ -25,6 +25,7 @@ void RemovalLog::RemoveWatch(uint64_t start) {
   if (starts_.empty()) {
     arrival_sequences_.clear();
     birth_sequences_ = {};
+    attribute_sequences_.clear();
     renames_by_tid_.clear();
   } else if (*starts_.begin() <= start) {
     return;  // The oldest watch needs most removals.
@@ -107,12 +108,30 @@ void RemovalLog::RecordInodeEvent(const FanotifyGroup::Event& event, const Renam
   if ((event.mask & FAN_ATTRIB) != 0) {
     const size_t inode_hash = absl::HashOf(event.handle);
     AddInode(inode_hash, /*birth_sequence=*/0);
+    if ((event.mask & FAN_ONDIR) != 0) RecordAttributeChange(inode_hash);
     if (rename != nullptr && rename->inode_hash != inode_hash &&
         rename->destination.is_directory == ((event.mask & FAN_ONDIR) != 0)) {
       RecordRemoval(rename->destination, inode_hash, rename->sequence);
     }
   }
   if ((event.mask & FAN_DELETE_SELF) != 0) ForgetDirectory(event.handle);
+}
+
+void RemovalLog::RecordAttributeChange(size_t inode_hash) {
+  if (GetBirthSequence(inode_hash) >= *starts_.rbegin()) return;
+  if (attribute_sequences_.size() >= limits_.max_inode_count) {
+    attribute_sequences_.clear();
+    lost_attribute_sequence_ = sequence_;
+  }
+  attribute_sequences_[inode_hash] = sequence_;
+}
+
+bool RemovalLog::HasAttributeChange(uint64_t start, const std::string& file_handle) const {
+  const size_t inode_hash = absl::HashOf(file_handle);
+  if (GetBirthSequence(inode_hash) >= start) return false;
+  const auto entry = attribute_sequences_.find(inode_hash);
+  return lost_attribute_sequence_ >= start ||
+         (entry != attribute_sequences_.end() && entry->second >= start);
 }
 
 // An exchange reports two renames, of which the second removes the destination's old inode.
@@ -146,7 +165,6 @@ void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
   if (event.name.empty() || event.name == ".") {
     return RecordInodeEvent(event, rename.empty() ? nullptr : &rename.mapped());
   }
-  if ((event.mask & kEntryMask) == 0) return;
   if ((event.mask & FAN_RENAME) != 0) return RecordRename(event);
   const Change change{event.handle, std::string(event.name), (event.mask & FAN_ONDIR) != 0};
   const size_t inode_hash = absl::HashOf(event.target_handle);
@@ -158,6 +176,7 @@ void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
   // In a merged event, the deletion can have preceded a link.
   if ((event.mask & FAN_DELETE) != 0) RecordRemoval(change, inode_hash, sequence_);
   if (is_creation) RecordArrival(change, inode_hash);
+  if ((event.mask & FAN_ATTRIB) != 0) RecordAttributeChange(inode_hash);
 }
 
 bool RemovalLog::IsIncomplete(uint64_t start, const std::string& directory_handle) const {

@@ -24,7 +24,7 @@ class RemovalLog {
   };
   struct Limits {
     size_t max_changed_name_count = 1'800'000;  // Of 17 bytes each, in a table of 2^21 - 1.
-    size_t max_inode_count = 200'000;           // In each of two tables of 2^18 - 1.
+    size_t max_inode_count = 200'000;           // In each of three tables of 2^18 - 1.
     size_t max_removal_bytes = size_t{32} << 20;
   };
   using Names = absl::flat_hash_map<std::string, bool>;  // Each with whether it was a directory.
@@ -45,6 +45,9 @@ class RemovalLog {
   std::optional<Names> ListRemovedNames(uint64_t start, const std::string& directory_handle) const;
   NameState GetNameState(uint64_t start, const std::string& directory_handle,
                          const std::string& name) const;
+  // Whether a call such as chmod(2) or utimes(2) can have changed a file that is older than
+  // `start`.
+  bool HasAttributeChange(uint64_t start, const std::string& file_handle) const;
 
  private:
   // Concerns the watches that have started after the inode has got the name.
@@ -79,6 +82,7 @@ class RemovalLog {
   // Records that the inode, if it had the name, has lost it at the event `sequence`.
   void RecordRemoval(const Change& change, size_t inode_hash, uint64_t sequence);
   void RecordInodeEvent(const FanotifyGroup::Event& event, const Rename* rename);
+  void RecordAttributeChange(size_t inode_hash);
   void RecordRename(const FanotifyGroup::Event& event);
   void ForgetDirectory(const std::string& handle);
 
@@ -89,6 +93,8 @@ class RemovalLog {
   absl::flat_hash_map<size_t, uint64_t> arrival_sequences_;
   // By inode hash. The second table has the older entries.
   std::array<absl::flat_hash_map<size_t, uint64_t>, 2> birth_sequences_;
+  absl::flat_hash_map<size_t, uint64_t> attribute_sequences_;  // By inode hash.
+  uint64_t lost_attribute_sequence_ = 0;
   absl::flat_hash_map<pid_t, Rename> renames_by_tid_;  // Each thread's last event, if a rename.
   // The birth sequences and hashes of the inodes that each thread has linked in this batch.
   absl::flat_hash_map<pid_t, std::set<std::pair<uint64_t, size_t>>> linked_inodes_by_tid_;

@@ -52,4 +52,11 @@ RemovalWatch::NameState RemovalWatch::GetNameState(const std::string& directory_
   return group.log.GetNameState(start_, directory_handle, name);
 }
 
+bool RemovalWatch::HasAttributeChange(const std::string& file_handle) const {
+  Group& group = Group::GetInstance();
+  const absl::MutexLock lock(&group.events.mutex);
+  group.events.ReadEvents();
+  return group.log.HasAttributeChange(start_, file_handle);
+}
+
 }  // namespace flockfork
