@@ -22,5 +22,6 @@ leaves no trace. By reading, so is a file on overlayfs, ZFS or a file server, an
 | Option, none built | Why not |
 |---|---|
 | Fail each file on tmpfs that has been opened for writing since the fork | fanotify would show that, but SQLite's readers and `flock` do it too |
+| Fail a file without checksums that is mapped for writing when a block is read | Misses a mapping that has ended, and fails a reader that maps with `r+`, NumPy's default |
 | Checksums of all of tmpfs | Reads all of `/tmp` and `/dev/shm` in each fork |
 | `clear_refs`, after which each write faults | Destroys the soft-dirty bits of other users' processes, and does not reach a later mapping |
