@@ -144,7 +144,9 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   AssumeIdentity(descriptor.threads(0).credentials(), restorer, restorer.GetProgram());
   FF_RETURN_IF_ERROR(RestoreDescriptors(request, descriptor, restorer, fd_table));
   // Without mounts of its own, the clone is on its parent's machine.
-  if (!request.view->plan.empty()) FF_RETURN_IF_ERROR(RestoreLibraryIds(descriptor, restorer));
+  if (!request.view->plan.empty()) {
+    FF_RETURN_IF_ERROR(RestoreLibraryIds(descriptor, request.view->plan, pid, restorer));
+  }
   RestoreGuardRegions(descriptor, restorer.GetProgram());
   const auto get_missing_directory = [&] {
     return MountServedFiles(request).ok() ? served_files->GetMissingDirectory() : -1;
