@@ -254,18 +254,39 @@ def test_nested_clone_scans_a_directory_that_its_parent_keeps_writing(view):
     assert result == str((names, ["text\n", "", ""]))
 
 
-def test_host_keeps_its_identity_sockets_and_scratch_space(run_pool, tmp_path):
-    scratch = tmp_path / "scratch"
-    scratch.mkdir()
-    settings = {"files.serve_all_mounts": True, "files.host_paths": [str(scratch)]}
+def start_socket_servers(view):
     listener = (
         "import socket, sys; server = socket.create_server(sys.argv[1], family=socket.AF_UNIX);"
         "print(flush=True); server.accept()[0].send(sys.argv[2].encode())"
     )
+    for host in ("host0", "host1"):
+        command = [sys.executable, "-c", listener, view.directory / "service", host]
+        view.pool.start_command(*view.format_prefix(host), *command).stdout.readline()
+
+
+def test_host_keeps_its_socket_if_the_working_directory_is_slow_to_list(run_pool, tmp_path):
+    server = f"""import sys, time
+sys.path.append("{Path(__file__).parent}")
+from mirror_file_system import Mirror, fusepy
+Mirror.readdir = lambda *_: time.sleep(1.5) or []
+fusepy.FUSE(Mirror("{tmp_path}", 0), "server", allow_other=True)"""
+    script = '"$1" -Bc "$0"; cd server; exec "$@"'
+    with run_view_pool(run_pool, 2, settings={"files.serve_all_mounts": True}) as view:
+        view.run_script("mkdir server")
+        start_socket_servers(view)
+        prefix = ["unshare", "--mount", "sh", "-ec", script, server]
+        with view.start_fork(prefix=prefix) as fork:
+            fork.evaluate("(peer := socket.socket(socket.AF_UNIX))")
+            path = str(view.directory / "service")
+            assert fork.evaluate(f"peer.connect({path!r}) or peer.recv(9).decode()") == "host1"
+
+
+def test_host_keeps_its_identity_sockets_and_scratch_space(run_pool, tmp_path):
+    scratch = tmp_path / "scratch"
+    scratch.mkdir()
+    settings = {"files.serve_all_mounts": True, "files.host_paths": [str(scratch)]}
     with run_view_pool(run_pool, 2, settings=settings) as view:
-        for host in ("host0", "host1"):
-            command = [sys.executable, "-c", listener, view.directory / "service", host]
-            view.pool.start_command(*view.format_prefix(host), *command).stdout.readline()
+        start_socket_servers(view)
         with view.start_fork(setup="def connect(): return socket.socket(socket.AF_UNIX)") as fork:
             expression = "[peer := connect(), peer.connect('service'), peer.recv(9)][2].decode()"
             assert fork.evaluate(expression) == "host1"

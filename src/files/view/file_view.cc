@@ -19,6 +19,7 @@ constexpr const char* kHostIdentityPaths[] = {"/etc/hostname", "/etc/hosts", "/e
                                               "/etc/resolv.conf", "/run"};
 // A file system of the parent can delay its startup answers, most of which are optional.
 constexpr Duration kStartupLogTimeout = 1s;
+constexpr Duration kSocketLookupTimeout = 5s;
 // Until both walks of /usr have ended, it is served.
 constexpr Duration kSystemWalkTimeout = 20s;
 constexpr Duration kSystemQueryTimeout = 5s;
@@ -129,7 +130,8 @@ ViewPlan FileView::CreatePlan(const proto::Descriptor& descriptor, const MountTa
 }
 
 absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
-  client_.CopyAnswerLog(std::min(deadline, Clock::now() + kStartupLogTimeout)).IgnoreError();
+  const bool has_log =
+      client_.CopyAnswerLog(std::min(deadline, Clock::now() + kStartupLogTimeout)).ok();
   const auto fetch_answer =
       [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
     const auto result = client_.FetchResult(query, [deadline] { return Clock::now() >= deadline; });
@@ -149,11 +151,13 @@ absl::Status FileView::FetchStartupAnswers(TimePoint deadline) {
                       ViewFileSystem::Start(client_, users_, *host_.read_history, std::move(root)));
 
   operating_system_digest_ = system->digest();
+  // The log has the lookups of the sockets of the parent's host.
+  deadline = std::min(deadline, Clock::now() + kSocketLookupTimeout);
   const auto find_answer =
       [&](const proto::FileQuery& query) -> absl::StatusOr<const proto::FileAnswer*> {
     if (const proto::FileAnswer* const answer = client_.GetAnswers().FindAnswer(query))
       return answer;
-    return absl::NotFoundError("");
+    return has_log ? absl::NotFoundError("") : fetch_answer(query);
   };
   for (const std::string& path : ListHostSockets()) {
     const FileNode node = LookUpPath(find_answer, path).value_or(FileNode());
