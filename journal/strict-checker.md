@@ -159,6 +159,17 @@ parents run as three users in every profile. The schedules of the earlier profil
 | dea3cfc changed 18 steps to 34 in `queue_policy_test.cc` | The same commit changed the documented wait from 5 to 10 s per GB. For 3 GiB that is 16.1 and 32.2 s after step 1. The test demands equality, before and after. No other bound in the file's history was loosened | Unchanged |
 | 73e7d50 no longer required a finished `backlog` job | It was weaker | The original modes and assertions are back. The window grows from 1 s until a job has output, because a backlog now withdraws the others |
 
+## One episode of each profile on 0.6.0
+
+On 9707624e, each of the 27 profiles ran one episode on each fan-out, with `--forks 1 --accelerate-disk-audit`, on four reserved cores of a busy machine. About 1,960 forks committed.
+That is far from the full check, which needs 500 forks for each run with faults, and an idle machine for hours.
+
+| Run | Violation | Finding |
+|---|---|---|
+| `resident-mixed`, multicast | A successful job's fork was `unknown` | [The rule was wrong](bugs/cut_off_submitter_leaves_fork_unknown.md) |
+| `backlog-drains`, relay | `drain` did not return in 100 s | When the host was killed, it had two attached jobs that, by the times in their IDs, were submitted there during the drain. `drain` waits for such jobs, and the load kept submitting them. What else it waited for was not recorded |
+| `repeat-faultless`, relay | A nested `ff_fork` timed out, 1.3 s late: "the process did not respond" | In those 6 s, each scan of a sibling clone had a read of 50 to 420 ms, so the cores were probably overloaded. The next call succeeded. The cause is not established, and the lateness resembles `stalled_capture_outlasts_fork_timeout` |
+
 ## The last run
 
 **The full check did not pass.** It ran on b62bcd7 with `--keep-going --accelerate-disk-audit` and the tolerance of 0.5 s, 10 to 12 runs at a time for 30 minutes, at load
