@@ -22,7 +22,10 @@ A reviewer (a model) then showed these:
 | After a refusal, the wrapper continued until the cleanup reached it | It is killed before the refused process gets its reply |
 | A step under `timeout` outlived the job, and deleted the input later | The groups of the command's descendants in its session are killed too, except after SIGKILL of `map` |
 | A killed `rm` finished its slow deletion after the check | The check first takes the directory's lock. Only the reviewer's script tests this |
-| The cleanup process checked 100 ms after SIGKILL, and restored what the caller had deleted by then | It checks first, and at once. A caller that is faster still gets the file back. Only the reviewer's script tests this |
+| The cleanup process checked 100 ms after SIGKILL, and restored what the caller had deleted by then | It checks first, and at once, and copies last, when the partial output has freed its space. A caller that is faster still gets the file back. Only the reviewer's script tests this |
+| After the loss of the parent process, a script without `set -e` continued while the tasks ran | The files stay retained during that wait, and count if the parent is lost |
+| The check of an input on a hung mount kept SIGTERM from ending `map` | Until the script continues, the descriptor's link decides. Later, the check is left to the cleanup process after 3 s, although a FUSE server that has taken the request still delays the exit. Only the reviewer's script tests this |
+| The submitter of a detached job runs the program unguarded | It has the guard too |
 | A copy that could not get the group had mode 0600 | It keeps what group and others shared |
 
 | Rejected | Why |
@@ -33,7 +36,7 @@ A reviewer (a model) then showed these:
 | Restoring what was deleted while the tasks ran | A user who deletes a directory and then kills its job would get the reads back |
 
 **Still open** (`failed_wrapper_loses_overwritten_input`). No descriptor keeps bytes that the script overwrites or truncates, an object in S3, or a file that another client of a file server deletes. None outlives its host, or a SIGKILL of
-the cleanup process too, or one of `map` before the fork point. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
+the cleanup process too, or one of `map` before the fork point. A step with its own process group can delete the input later if it is an orphan, or after SIGKILL of `map`. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
 
 **Cost.** With a wrapper, the last part is written twice. Such a failed job exits only after the copy.
 

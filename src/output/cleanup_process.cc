@@ -22,9 +22,17 @@ namespace {
 struct Request {
   CleanupFunction function = nullptr;     // Its argument is in an attached file.
   std::pair<uint64_t, int64_t> identity;  // From ReadFileIdentity, if `key` is a path.
+  DescriptorCondition condition = nullptr;
   DescriptorFunction descriptor_function = nullptr;
   ContentVersion version;
   std::array<char, PATH_MAX + 1> key{};
+};
+
+struct DescriptorAction {
+  DescriptorCondition condition = nullptr;
+  DescriptorFunction function = nullptr;
+  UniqueFd fd;
+  ContentVersion version;
 };
 
 int connection_fd = -1;
@@ -43,7 +51,7 @@ void ServeRequests(int fd) {
   close_range(STDOUT_FILENO, UINT32_MAX, /*flags=*/0);
   RaiseDescriptorLimit();
   std::map<std::string, std::function<void()>> actions;
-  std::map<std::string, std::function<void()>> descriptor_actions;
+  std::map<std::string, DescriptorAction> descriptor_actions;
   Request request;
   for (UniqueFd file; ReceiveAll(STDIN_FILENO, &request, sizeof request, &file) == 0;
        file.Reset()) {
@@ -52,11 +60,8 @@ void ServeRequests(int fd) {
       actions[key] =
           std::bind_front(request.function, ReadToEnd(file.Get(), key, SSIZE_MAX).value_or(""));
     } else if (request.descriptor_function != nullptr) {
-      descriptor_actions[key] = [key, function = request.descriptor_function,
-                                 version = request.version,
-                                 owner = std::make_shared<UniqueFd>(file.Release())] {
-        function(key, owner->Get(), version);
-      };
+      descriptor_actions[key] = {request.condition, request.descriptor_function,
+                                 UniqueFd(file.Release()), request.version};
     } else if (request.identity.first != 0) {
       actions[key] = std::bind_front(RemoveEntry, key, request.identity);
     } else {
@@ -64,8 +69,12 @@ void ServeRequests(int fd) {
       descriptor_actions.erase(key);
     }
   }
-  for (const auto& [key, action] : descriptor_actions) action();
+  std::erase_if(descriptor_actions, [](const auto& entry) {
+    return !entry.second.condition(entry.first, entry.second.fd.Get());
+  });
   for (const auto& [key, action] : actions) action();
+  for (const auto& [path, action] : descriptor_actions)
+    action.function(path, action.fd.Get(), action.version);
 }
 
 void SendRequest(Request request, const std::string& key, int attached_fd = -1) {
@@ -101,9 +110,10 @@ void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
   }
 }
 
-void ScheduleDescriptorCall(DescriptorFunction function, const std::string& path, int fd,
-                            ContentVersion version) {
-  SendRequest({.descriptor_function = function, .version = version}, path, fd);
+void ScheduleDescriptorCall(DescriptorCondition condition, DescriptorFunction function,
+                            const std::string& path, int fd, ContentVersion version) {
+  SendRequest({.condition = condition, .descriptor_function = function, .version = version}, path,
+              fd);
 }
 
 void CancelCleanup(const std::string& key) { SendRequest({}, key); }

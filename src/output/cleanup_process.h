@@ -20,12 +20,14 @@ using CleanupFunction = void (*)(const std::string& argument);
 void ScheduleCleanupCall(const std::string& key, CleanupFunction function,
                          const std::string& argument);
 
-// Has `function` called with the other arguments, first of all, since the command's caller goes on
-// at once. The cleanup process keeps a duplicate of `fd` until then.
+// Has `condition` called first of all, since the command's caller goes on at once. If it is true,
+// `function` follows once all other actions have freed their space. The cleanup process keeps a
+// duplicate of `fd` until then.
+using DescriptorCondition = bool (*)(const std::string& path, int fd);
 using ContentVersion = std::pair<uint64_t, int64_t>;
 using DescriptorFunction = void (*)(const std::string& path, int fd, ContentVersion version);
-void ScheduleDescriptorCall(DescriptorFunction function, const std::string& path, int fd,
-                            ContentVersion version);
+void ScheduleDescriptorCall(DescriptorCondition condition, DescriptorFunction function,
+                            const std::string& path, int fd, ContentVersion version);
 
 // `key` is a path of ScheduleCleanup or ScheduleDescriptorCall, or a key of ScheduleCleanupCall.
 void CancelCleanup(const std::string& key);

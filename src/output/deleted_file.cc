@@ -19,25 +19,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A renamed file is not deleted.
-bool IsDeleted(const std::string& path, int fd) {
-  // This takes the directory's lock, and so waits for a deletion that a killed process has begun.
-  ReadCurrentStatus(path).IgnoreError();
-  const std::string link_path = absl::StrCat("/proc/self/fd/", fd);
-  if (ReadFileIdentity(path) == ReadFileIdentity(link_path)) return false;
-  std::error_code error;
-  const fs::path current_path = fs::read_symlink(link_path, error);
-  // An NFS client renames an open file in place of its deletion.
-  return current_path.filename().native().starts_with(".nfs") ||
-         ReadFileIdentity(current_path) != ReadFileIdentity(link_path);
-}
-
 // The deleted directories may have been private.
 void CreatePrivateDirectories(const fs::path& directory) {
   fs::path prefix;
   for (const fs::path& name : directory) {
     prefix /= name;
-    if (mkdir(prefix.c_str(), S_IRWXU) == 0) SynchronizeDirectory(prefix.parent_path());
+    if (CreatePrivateDirectory(prefix)) SynchronizeDirectory(prefix.parent_path());
   }
 }
 
@@ -73,6 +60,18 @@ absl::StatusOr<std::string> CopyToUnusedName(int fd, const fs::path& path, bool 
 
 }  // namespace
 
+bool IsFileDeleted(const std::string& path, int fd) {
+  // This takes the directory's lock, and so waits for a deletion that a killed process has begun.
+  ReadCurrentStatus(path).IgnoreError();
+  const std::string link_path = absl::StrCat("/proc/self/fd/", fd);
+  if (ReadFileIdentity(path) == ReadFileIdentity(link_path)) return false;
+  std::error_code error;
+  const fs::path current_path = fs::read_symlink(link_path, error);
+  // An NFS client renames an open file in place of its deletion.
+  return current_path.filename().native().starts_with(".nfs") ||
+         ReadFileIdentity(current_path) != ReadFileIdentity(link_path);
+}
+
 ContentVersion ReadContentVersion(int fd) {
   struct statx status {};
   statx(fd, "", AT_EMPTY_PATH, STATX_SIZE | STATX_MTIME, &status);
@@ -80,7 +79,7 @@ ContentVersion ReadContentVersion(int fd) {
 }
 
 void RestoreDeletedFile(const std::string& path, int fd, ContentVersion version) {
-  if (!IsDeleted(path, fd)) return;
+  if (!IsFileDeleted(path, fd)) return;
   const ContentVersion current_version = ReadContentVersion(fd);
   const bool is_stale = current_version != version;
   if (is_stale && current_version.first == 0) return;  // As after `shred -u`.

@@ -7,6 +7,10 @@
 
 namespace flockfork {
 
+// Returns whether the file `fd`, which was at `path`, has been deleted or replaced, and not
+// renamed.
+bool IsFileDeleted(const std::string& path, int fd);
+
 // Returns the size and the modification time of the file `fd`.
 ContentVersion ReadContentVersion(int fd);
 

@@ -83,6 +83,20 @@ std::string& GetTemporaryNameTag() {
 
 }  // namespace
 
+bool CreatePrivateDirectory(const std::string& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0) return false;
+  GrantOwnerAccess(path);
+  return true;
+}
+
+void GrantOwnerAccess(const std::string& path) {
+  // A needless chmod(2) could clear the set-group-ID bit, or reset an NFSv4 ACL.
+  if (struct stat status{};
+      stat(path.c_str(), &status) == 0 && (status.st_mode & S_IRWXU) != S_IRWXU) {
+    chmod(path.c_str(), (status.st_mode & ALLPERMS) | S_IRWXU);
+  }
+}
+
 bool SynchronizeDirectory(const std::string& path) {
   const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // A directory that cannot be read cannot be synchronized either.

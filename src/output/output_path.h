@@ -39,6 +39,11 @@ bool CopyPermissions(int source_fd, mode_t mode, int target_fd);
 // `path` is not writable, or if a rename over it would change more than its contents.
 absl::Status CopyMetadata(const std::filesystem::path& path, int target_fd);
 
+// Like mkdir(2) with mode 0700, which no umask reduces. Sets errno on failure.
+bool CreatePrivateDirectory(const std::string& path);
+// Adds the owner's permissions that the umask has removed from the new directory `path`.
+void GrantOwnerAccess(const std::string& path);
+
 // Sets errno on failure. Async-signal-safe.
 bool SynchronizeDirectory(const std::string& path);
 

@@ -86,7 +86,7 @@ class SharedOutput final : public DestinationStorage {
 
   absl::Status CreateFiles(proto::Destination& destination) const {
     struct stat status {};
-    if (!CreateFile(GetPath("data"), "") || mkdir(GetPath("writers").c_str(), S_IRWXU) != 0 ||
+    if (!CreateFile(GetPath("data"), "") || !CreatePrivateDirectory(GetPath("writers")) ||
         !CreateFile(GetPath("lease"), "\n") || stat(GetPath("data").c_str(), &status) != 0) {
       return MakeWriteError();
     }
@@ -142,7 +142,7 @@ class SharedOutput final : public DestinationStorage {
     // In there, a successor finds the indexes, and a replaced controller can move none.
     const std::string backup_directory =
         GetBackupDirectory(ReadFileIdentity(file_.real_path()).first);
-    if (mkdir(backup_directory.c_str(), S_IRWXU) != 0) return MakeWriteError();
+    if (!CreatePrivateDirectory(backup_directory)) return MakeWriteError();
     const bool may_be_copy = MayRenameCopyFiles(directory_);
     FF_RETURN_IF_ERROR(
         ReplaceFile(GetPath("data"), file_.real_path(), old_index_paths, backup_directory));
@@ -422,9 +422,13 @@ absl::Status BeginSharedOutput(proto::Destination& destination) {
     return MakeErrnoError("cannot create the index of output %s in the directory %s",
                           destination.name(), index_directory);
   }
+  if (const std::string index_path = file.given_path() + ".bai";
+      destination.has_index() && access(index_path.c_str(), F_OK) != 0 && errno == ENAMETOOLONG) {
+    return MakeErrnoError("cannot create the index of output %s", destination.name());
+  }
   // The file that the output replaces may be private. The directory passes on its parent's default
   // ACL and set-group-ID bit.
-  if (mkdir(directory.c_str(), S_IRWXU) != 0) {
+  if (!CreatePrivateDirectory(directory)) {
     return MakeErrnoError("cannot create output %s in the directory %s", destination.name(),
                           real_path.parent_path().string());
   }

@@ -129,7 +129,7 @@ absl::Status FileStager::StageFile(OutputFile& file, bool keeps_earlier_file) {
   FF_ASSIGN_OR_RETURN(const PendingRename rename, file.StageCommit());
   const std::string transit_directory = rename.path.parent_path() / GenerateHiddenName();
   if (keeps_earlier_file) {
-    if (mkdir(transit_directory.c_str(), S_IRWXU) != 0) {
+    if (!CreatePrivateDirectory(transit_directory)) {
       return MakeErrnoError("cannot create %s", transit_directory);
     }
     ScheduleCleanup(transit_directory);

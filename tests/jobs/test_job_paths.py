@@ -279,3 +279,30 @@ def test_controller_refuses_its_own_file_system_with_an_equal_inode(run_pool, tm
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(run_job).result()
     assert result.returncode == 1 and "is another one on this host" in result.stderr
+
+
+def test_job_works_under_a_umask_without_the_search_bit(site):
+    sample = site.create_sample(".bam")
+    identity = ["setpriv", "--reuid=4123", "--regid=4123", "--clear-groups"]
+    prefix = ["local", "exec", "host0", "--", "env", "-u", "FLOCKFORK_POOL", *identity]
+    arguments = site.format_map_arguments(sample, "--", site.aligner_path, "{}")
+    site.run_command(*prefix, site.flockfork_path, *arguments, umask=0o177)
+    assert sample.has_correct_output() and sample.output_path.stat().st_mode & 0o777 == 0o600
+
+
+def test_sorted_output_whose_index_can_have_no_name_is_refused(site):
+    sample = site.create_sample(".bam")
+    sample.output_path = sample.output_path.with_name("a" * 251 + ".bam")
+    result = site.run_map(sample, "--detach", check=False)
+    if result.returncode == 0:
+        result = site.run_command("wait", result.stdout.strip(), "--timeout=60", check=False)
+    assert result.returncode == 1 and "cannot create the index" in result.stderr, result.stderr
+    assert not sample.output_path.exists()
+
+
+def test_failed_submission_restores_the_input_that_its_wrapper_has_deleted(site):
+    sample = site.create_sample()
+    content = sample.input_path.read_bytes()
+    command = ["sh", "-c", f"rm {sample.input_path}", "{}"]
+    assert site.run_map(sample, "--detach", "--", *command, check=False).returncode == 1
+    assert sample.input_path.read_bytes() == content

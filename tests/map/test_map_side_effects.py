@@ -1,6 +1,7 @@
 """`flockfork map` and what a program leaves behind: processes, log files and shared memory."""
 
 import os
+import signal
 import sys
 
 import pytest
@@ -333,3 +334,16 @@ def test_restored_input_stays_readable_without_its_group(shared_pool, tmp_path):
     setup = 'chgrp 1234 input/*; chmod 664 input/*; set -- setpriv --bounding-set=-chown "$@"'
     run_deleting_wrapper(shared_pool, tmp_path, "rm input/reads.fa; false", setup)
     assert (tmp_path / "input/reads.fa").stat().st_mode & 0o777 == 0o644
+
+
+def test_input_is_restored_if_the_wrapper_continues_after_a_lost_parent(shared_pool, tmp_path):
+    script = 'sed -n p "$0" & echo $! >pid; wait; rm reads1'
+    job = MapJob(tmp_path, ["sh", "-c", script, "{}"], READS)
+    content = (tmp_path / "reads1").read_bytes()
+    process = job.start_gated_map(shared_pool, "--allow-split-dependence")
+    job.wait_for_clones_at_gate(process)
+    process.send_signal(signal.SIGSTOP)  # So the wrapper is first.
+    os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
+    wait_until(lambda: not (tmp_path / "reads1").exists())
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(120) == 1 and (tmp_path / "reads1").read_bytes() == content

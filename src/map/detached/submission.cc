@@ -10,6 +10,7 @@
 #include "jobs/queue_controller.h"
 #include "map/detached/path_resolver.h"
 #include "map/job/direct_access.h"
+#include "map/job/input_guard.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/record/store_outage.h"
@@ -175,7 +176,11 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
   JobPathResolver resolver(AdminClient({submission.admin_socket_path}),
                            submission.guest_socket_path, spec);
   FF_RETURN_IF_ERROR(AddArguments(submission, resolver, spec));
-  FF_ASSIGN_OR_RETURN(prepared.parent, submission.create_parent());
+  InputGuard input_guard;
+  if (options.has_own_program) input_guard.RetainPaths(ListLanePaths(options));
+  const auto parent = submission.create_parent();
+  if (!parent.ok()) input_guard.RestoreFiles();
+  FF_ASSIGN_OR_RETURN(prepared.parent, parent);
   const StoreOutageRetry retry(options.fork_attributes.queue_timeout_ms * 1ms);
   FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program,
                       retry.RunCall([&] { return prepared.parent->WaitForForkPoint(); }));

@@ -18,6 +18,8 @@ namespace {
 
 // A clone's running tasks and the next ones, of 12 million bases each.
 constexpr uint64_t kRunningBasesPerClone = 100'000'000;
+// Precedes the commit, so that a stream that takes no bytes fails the job.
+constexpr std::string_view kReportStart = "{\n";
 constexpr uint64_t kUnwrittenBytesPerClone = uint64_t{64} << 20;
 constexpr uint64_t kRetainedBytesPerClone = uint64_t{2} << 30;
 
@@ -66,7 +68,8 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   pipeline_guard_.AddPipes(input_.GetLanes());
   if (RunsProgram()) input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
   FF_ASSIGN_OR_RETURN(program_, parent_->WaitForForkPoint());
-  input_guard_.ReleaseFiles();  // A wrapper waits from here on, so a deletion is another process's.
+  if (!program_.has_wrapper()) input_guard_.ReleaseFiles();
+  is_wrapper_waiting_ = RunsProgram() && program_.has_wrapper();
   RecordTime(&JobTimeline::fork_point);
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program_, options_));
   options_.recorder->RequestCommitPermit();
@@ -249,6 +252,7 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
 }
 
 absl::Status CommandJobIo::CompleteOutput() {
+  EndWrapperWait();
   // The tasks' deletions also precede the commit if the program has a background process.
   if (!program_.is_resident() && (program_.has_wrapper() || !side_effects_.removals.empty())) {
     input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
@@ -264,6 +268,7 @@ absl::Status CommandJobIo::CompleteOutput() {
   RecordTime(&JobTimeline::end);
   if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
     FF_ASSIGN_OR_RETURN(report_stream_, OutputFile::Create(options_.report_path));
+    FF_RETURN_IF_ERROR(report_stream_->Write(kReportStart));
   }
   return absl::OkStatus();
 }
@@ -271,8 +276,9 @@ absl::Status CommandJobIo::CompleteOutput() {
 absl::Status CommandJobIo::WriteReportStream() {
   std::optional<OutputFile> stream = std::exchange(report_stream_, std::nullopt);
   if (!stream.has_value()) return absl::OkStatus();
-  return AddContext(stream->CommitContent(state_.ReadValue(FormatJobReport)),
-                    "the output is published");
+  return AddContext(
+      stream->CommitContent(state_.ReadValue(FormatJobReport).substr(kReportStart.size())),
+      "the output is published");
 }
 
 // Replaces no file until all are complete and durable.
@@ -304,10 +310,18 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   // The fork would end with the queue, but until then its snapshot holds the program's segments.
   if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
   if (parent_ == nullptr) return absl::OkStatus();
+  EndWrapperWait();
   parent_->KillProgram();
   queue_.GetStorage().GetLease().DeleteAllFiles();
   input_guard_.RestoreFiles();
   return absl::OkStatus();
+}
+
+// A deletion during that wait is another process's, unless the loss of the parent has ended it.
+void CommandJobIo::EndWrapperWait() {
+  if (is_wrapper_waiting_.exchange(false) && parent_->CheckProgram().ok()) {
+    input_guard_.ReleaseFiles();
+  }
 }
 
 void CommandJobIo::RecordTime(std::optional<TimePoint> JobTimeline::*step) {

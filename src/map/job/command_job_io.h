@@ -94,6 +94,7 @@ class CommandJobIo final : public JobIo {
   absl::Status CompleteOutput();
   absl::Status RenameFiles();
   absl::Status DiscardJob(const std::string& fork_id);
+  void EndWrapperWait();
   void RecordTime(std::optional<TimePoint> JobTimeline::*step);
 
   const MapOptions& options_;
@@ -115,6 +116,7 @@ class CommandJobIo final : public JobIo {
   proto::ProgramDescription program_;
   JobInput input_{options_, queue_};
   InputGuard input_guard_;
+  std::atomic<bool> is_wrapper_waiting_ = false;
   PipelineGuard pipeline_guard_{client_, state_};
   SplitCheckResult split_check_;
   absl::Mutex read_file_mutex_;

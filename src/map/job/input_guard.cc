@@ -3,11 +3,21 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <future>
+#include <thread>
+
+#include "base/time.h"
 #include "output/deleted_file.h"
 #include "output/output_path.h"
 #include "storage/url.h"
 
 namespace flockfork {
+namespace {
+
+// Afterwards the cleanup process takes over, so that a hung mount does not delay the exit.
+constexpr Duration kCheckTimeout = 3s;
+
+}  // namespace
 
 void InputGuard::RetainPaths(const std::vector<std::string>& lane_paths) {
   constexpr rlim_t kDescriptorsPerLane = 3;
@@ -45,22 +55,40 @@ void InputGuard::RetainLanes(const std::vector<std::string>& lane_paths, JobStor
 
 void InputGuard::ScheduleRestoration() {
   const absl::MutexLock lock(&mutex_);
+  if (has_restored_) return;
+  is_scheduled_ = true;
   for (const auto& [path, file] : files_by_path_) {
-    ScheduleDescriptorCall(RestoreDeletedFile, path, file.fd, file.version);
+    ScheduleDescriptorCall(IsFileDeleted, RestoreDeletedFile, path, file.fd, file.version);
   }
 }
 
 void InputGuard::ReleaseFiles() {
   const absl::MutexLock lock(&mutex_);
+  if (has_restored_) return;
   for (const auto& [path, file] : std::exchange(files_by_path_, {})) CancelCleanup(path);
 }
 
 void InputGuard::RestoreFiles() {
   const absl::MutexLock lock(&mutex_);
   has_restored_ = true;
-  for (const auto& [path, file] : std::exchange(files_by_path_, {})) {
-    RestoreDeletedFile(path, file.fd, file.version);
-    CancelCleanup(path);
+  bool has_hung_mount = false;
+  for (const auto& [path, file] : files_by_path_) {
+    // This check needs no file server, whose reply even the exit of a process can have to await.
+    std::error_code error;
+    const std::string link_path = absl::StrCat("/proc/self/fd/", file.fd);
+    if (!is_scheduled_ && std::filesystem::read_symlink(link_path, error) == path) continue;
+    if (!has_hung_mount) {
+      std::packaged_task<bool()> check(std::bind_front(IsFileDeleted, path, file.fd));
+      std::future<bool> is_deleted = check.get_future();
+      std::thread(std::move(check)).detach();
+      has_hung_mount = is_deleted.wait_for(kCheckTimeout) == std::future_status::timeout;
+      if (!has_hung_mount && is_deleted.get()) RestoreDeletedFile(path, file.fd, file.version);
+    }
+    if (has_hung_mount) {
+      ScheduleDescriptorCall(IsFileDeleted, RestoreDeletedFile, path, file.fd, file.version);
+    } else {
+      CancelCleanup(path);
+    }
   }
 }
 

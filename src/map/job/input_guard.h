@@ -26,7 +26,7 @@ class InputGuard {
   void ScheduleRestoration();
 
   void ReleaseFiles();
-  // Also releases them. No file is retained afterwards.
+  // Call it once. The other methods do nothing afterwards.
   void RestoreFiles();
 
  private:
@@ -41,6 +41,7 @@ class InputGuard {
 
   absl::Mutex mutex_;
   std::map<std::string, RetainedFile> files_by_path_ ABSL_GUARDED_BY(mutex_);
+  bool is_scheduled_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_restored_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

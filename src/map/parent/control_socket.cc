@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "output/cleanup_process.h"
+#include "output/output_path.h"
 #include "protocol/map/control_protocol.h"
 
 namespace flockfork {
@@ -35,6 +36,7 @@ absl::StatusOr<UniqueFd> ControlSocket::AcceptConnection() const {
 absl::Status ControlSocket::CreateSocketIn(const std::filesystem::path& parent_directory) {
   std::string directory = std::filesystem::absolute(parent_directory) / "flockfork-map-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) return MakeErrnoError("cannot create %s", directory);
+  GrantOwnerAccess(directory);
   directory_ = directory;
   ScheduleCleanup(directory_);
   FF_ASSIGN_OR_RETURN(listener_, map_protocol::CreateListener(GetPath()));

@@ -1,0 +1,11 @@
+# `umask 177` failed a job
+
+Found by a tester (a model) of the clients.
+
+**Symptom.** For a user other than root, `map` failed with "cannot write output: Permission denied". A plain run works.
+
+**Cause.** The umask removed the search permission from the staging directory and from that of the control socket.
+
+**Fix.** `map` adds the owner's permissions to its private directories. Files and the directories of `--collect-directory` keep the umask.
+
+**Test.** `test_job_works_under_a_umask_without_the_search_bit`.
