@@ -25,12 +25,12 @@ A reviewer (a model) showed that a program without its permission to execute mad
 |---|---|
 | Read | Any file, or a directory that others may not search |
 | Search | A directory that was described earlier |
-| Execute | A file that starts with `#!` or is ELF, or that has no extension and has not been written since |
+| Execute | A file that starts with `#!`, is ELF or has no extension, and has not been written since |
 | Write | Its own file that has not been written since |
 
 **Test.** `test_file_that_has_lost_a_permission_is_not_denied`, and the cases with `chmod 700` and `touch` of the first two tests above, seen to fail on the old code. `test_renames_links_and_modes_of_data_files_fail_no_long_listing` covers ordinary work.
 
 **Cost.** The event does not tell `chmod` from `chown` or `touch`. After any of them, `stat` fails the attempt for such a file even if it never had the permission. Its open has failed before. The host keeps 200,000 of these events, in 4 MB,
-and beyond that assumes one.
+and beyond that assumes one. A reviewer (a model) showed both (`added_permission_fails_directory_scan.sh`). That regression stays, because the wrong answer was worse; only the `touch` of a script was exempted.
 
 **Open** (`changed_mode_still_hides_files.sh`) for other files, and on file systems without the watch. Every data file lacks the permission to execute, so `ls -l` would fail after each `chmod g+w`.

@@ -12,7 +12,8 @@ A name also has no type if only links and directories have its extension in that
 
 **Test.** `test_change_does_not_pass_for_an_absent_file` and `test_deleted_link_among_links_with_its_extension_is_not_skipped`, seen to fail on the old code.
 
-**Cost.** A walk fails in a directory that has lost a file without such a character, like `core` (`deleted_file_without_extension_fails_walk.sh`). That regression stays, because a silently skipped sample was worse.
+**Cost.** A walk fails in a directory that has lost a file without such a character, like `core` (`deleted_file_without_extension_fails_walk.sh`). So does one that has lost a file whose extension only links have there, as a reviewer (a model) showed
+(`deleted_file_beside_staged_links_fails_walk.sh`): the reader follows no link, so it cannot tell those to files. These regressions stay, because a silently skipped sample was worse.
 
 **Open** for a link with such a name, such as `a.zarr`, that no remaining link or directory shares, or that a file does (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
 the exception, each deleted log fails `find` and `os.walk` again.

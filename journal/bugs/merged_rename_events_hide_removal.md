@@ -15,19 +15,22 @@ that shows a replaced inode. An exchange has no such event.
 | Away and back | `FAN_RENAME`, which merges only with an identical rename |
 | An exchange | Its second rename takes away an inode that never arrived |
 | A replacement after a hard link | A thread that has linked to an old inode may have replaced it, until the queue has been empty |
-| A deletion and a link to the same inode | A merged event of an old inode counts as a deletion |
+| A deletion and a link to the same inode | A merged event is no arrival, so the name's later loss counts |
+| A replacement of a directory after a `chmod` | A thread that has changed and removed an old directory may have replaced it |
 | Two renames before a deletion | The deleted inode is new |
 
+A reviewer (a model) found the directory's case, and that the first fix, which took a merged event for a deletion, listed each temporary hard link.
 An earlier version took every rename's target for a replacement. It failed clones beside any output that is published by a rename, as those of rsync and Snakemake are.
 
-**Test.** `test_merged_events_of_one_thread_hide_no_removal` and `test_merged_events_of_new_files_fail_no_directory_scan`, seen to fail on the old code. In 3,000 directories with up to 14 random renames, exchanges,
-links, creations and deletions each, the old code lost a name in 488, and the new code in none.
+**Test.** `test_merged_events_of_one_thread_hide_no_removal`, `test_change_of_mode_hides_no_replacement_of_a_directory` and `test_merged_events_of_new_files_fail_no_directory_scan`, seen to fail on the old code. In 3,000 directories with up to 14 random renames, exchanges,
+links, creations and deletions each, the old code lost a name in 488, and the first fix in none.
 
-**Cost.** Up to 9 MB for the inodes. A new name counts as removed if a thread links to an old file and, within about 50 ms, deletes that link or renames another file to the name. That fails only a lookup of the name while it is empty or deleted.
+**Cost.** Up to 9 MB for the inodes. A new name counts as removed if a thread links to an old file and, within about 50 ms, renames another file to the name. That fails only a lookup of the name while it is empty or deleted.
 
 **Open,** because two sequences give the same events:
 
 | Sequence | Has the events of | Result |
 |---|---|---|
 | Delete or rename another hard link of a file, and at once replace the file | The deletion of any old file before the publication of an output | Is missed: `deleted_hard_link_hides_replacement.sh` |
+| Delete a name, link the same inode to it, and delete it again, all at once | A temporary hard link | Is missed, by reading |
 | Link to an old file and at once rename a new one, or rename a new file twice and then delete an old one | The replacement of a file with two links | Counts as one: `ambiguous_rename_fails_directory_scan.sh` |

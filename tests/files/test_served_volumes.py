@@ -362,7 +362,7 @@ def test_deleted_link_among_links_with_its_extension_is_not_skipped(view):
     "script, expression",
     [
         ("chmod -x tool", "os.access('job/tool', os.X_OK)"),
-        ("chmod -x tool.sh; echo >>tool.sh", "os.access('job/tool.sh', os.X_OK)"),
+        ("chmod -x tool.sh", "os.access('job/tool.sh', os.X_OK)"),
         ("chmod 0 input.fq; echo >>input.fq", "os.access('job/input.fq', os.R_OK)"),
         ("chmod -w input.fq", "os.access('job/input.fq', os.W_OK)"),
     ],
@@ -380,15 +380,15 @@ def test_file_that_has_lost_a_permission_is_not_denied(view, script, expression)
 
 def test_renames_links_and_modes_of_data_files_fail_no_long_listing(view):
     view.run_script(
-        "mkdir job; cd job; echo '#!/bin/sh' | tee moved.sh linked.sh >tool; chmod +x tool;"
-        "echo text | tee notes progress >output.txt"
+        "mkdir job; cd job; echo '#!/bin/sh' | tee moved.sh linked.sh run.sh >tool;"
+        "chmod +x tool; echo text | tee notes progress >output.txt"
     )
     with view.start_fork(prefix=AS_USER) as fork:
         view.run_script(
-            "cd job; mv moved.sh renamed.sh; ln linked.sh notes ..; touch progress;"
+            "cd job; mv moved.sh renamed.sh; ln linked.sh notes ..; touch progress run.sh;"
             "chmod g+w tool output.txt; cp -p linked.sh new.sh; chmod 644 new.sh"
         )
-        names = "renamed.sh linked.sh tool notes progress output.txt new.sh"
+        names = "renamed.sh linked.sh tool notes progress output.txt new.sh run.sh"
         assert fork.evaluate(f"os.system('cd job; ls -l {names} >/dev/null')") == 0
 
 
@@ -442,6 +442,16 @@ def test_merged_events_of_one_thread_hide_no_removal(view, change, script):
     assert result == 5 or CHANGE_MESSAGE in str(result), result
 
 
+def test_change_of_mode_hides_no_replacement_of_a_directory(view):
+    view.run_script("mkdir -p job/data; touch job/data/input")
+    with view.start_fork(setup=RENAME_SETUP) as fork:
+        view.run_script("mkdir job/new")
+        change = "os.chmod('data', 0o755), unlink('data/input'), rename('new', 'data')"
+        assert set(fork.evaluate(f"os.chdir('job'), {change}", member_id=0)) == {None}
+        result = fork.evaluate("os.listdir('job/data')")
+    assert result == ["input"] or CHANGE_MESSAGE in str(result), result
+
+
 @pytest.mark.parametrize(
     "change",
     [
@@ -450,6 +460,7 @@ def test_merged_events_of_one_thread_hide_no_removal(view, change, script):
         "Path('own').touch(), rename('part', 'ready'), rename('ready', 'done'), unlink('own')",
         "link('log', 'object'), unlink('log'), rename('part', 'done')",
         "link('log', 'mutex'), unlink('mutex'), exchange('part', 'log')",
+        "link('../old', 'probe'), unlink('probe')",
         "unlink('../old'), rename('part', 'done')",
     ],
 )

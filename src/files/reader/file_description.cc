@@ -342,11 +342,12 @@ bool FileDescriber::LacksUsualPermission(int directory_fd, const char* name,
            errno == EACCES;
   };
   const proto::InodeVersion& version = attributes.version();
-  const bool is_written = version.change_time_ns() == version.modification_time_ns();
+  if (is_denied(R_OK)) return true;
+  if (version.change_time_ns() == version.modification_time_ns()) return false;
   const bool is_owner = attributes.uid() == setup_.credentials().user_ids(kFileSystemIdIndex);
-  if (is_denied(R_OK) || (!is_written && is_owner && is_denied(W_OK))) return true;
-  return is_denied(X_OK) &&
-         ((!is_written && !absl::StrContains(name, '.')) || HasProgramHeader(directory_fd, name));
+  return (is_owner && is_denied(W_OK)) ||
+         (is_denied(X_OK) &&
+          (!absl::StrContains(name, '.') || HasProgramHeader(directory_fd, name)));
 }
 
 void FileDescriber::DescribeChange(int directory_fd, const char* name,

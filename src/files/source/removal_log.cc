@@ -25,14 +25,15 @@ void RemovalLog::RemoveWatch(uint64_t start) {
   if (starts_.empty()) {
     arrival_sequences_.clear();
     birth_sequences_ = {};
-    attribute_sequences_.clear();
     renames_by_tid_.clear();
   } else if (*starts_.begin() <= start) {
     return;  // The oldest watch needs most removals.
   }
-  absl::erase_if(lost_sequences_by_handle_hash_, [this](const auto& entry) {
+  const auto is_obsolete = [this](const auto& entry) {
     return starts_.empty() || entry.second < *starts_.begin();
-  });
+  };
+  absl::erase_if(lost_sequences_by_handle_hash_, is_obsolete);
+  absl::erase_if(attribute_sequences_, is_obsolete);
   for (auto& directory : removals_by_handle_) {
     for (auto& entry : directory.second) {
       const size_t erased_count = std::erase_if(
@@ -112,6 +113,8 @@ void RemovalLog::RecordInodeEvent(const FanotifyGroup::Event& event, const Renam
     if (rename != nullptr && rename->inode_hash != inode_hash &&
         rename->destination.is_directory == ((event.mask & FAN_ONDIR) != 0)) {
       RecordRemoval(rename->destination, inode_hash, rename->sequence);
+    } else if ((event.mask & FAN_ONDIR) != 0 && (event.mask & FAN_DELETE_SELF) != 0) {
+      replaceable_inodes_[{event.pid, true}].emplace(GetBirthSequence(inode_hash), inode_hash);
     }
   }
   if ((event.mask & FAN_DELETE_SELF) != 0) ForgetDirectory(event.handle);
@@ -143,10 +146,9 @@ void RemovalLog::RecordRename(const FanotifyGroup::Event& event) {
   RecordRemoval({event.handle, std::string(event.name), is_directory}, rename.inode_hash,
                 sequence_);
   RecordArrival(rename.destination, rename.inode_hash);
-  // The FAN_ATTRIB of a replaced inode would have been merged into that of the thread's link to it.
-  const auto linked_inodes = linked_inodes_by_tid_.find(event.pid);
-  if (!is_directory && linked_inodes != linked_inodes_by_tid_.end()) {
-    for (const auto& [birth_sequence, inode_hash] : linked_inodes->second) {
+  const auto inodes = replaceable_inodes_.find(std::pair(event.pid, is_directory));
+  if (inodes != replaceable_inodes_.end()) {
+    for (const auto& [birth_sequence, inode_hash] : inodes->second) {
       if (inode_hash == rename.inode_hash) continue;
       RecordRemoval(rename.destination, inode_hash, sequence_);
       break;  // The oldest inode concerns most watches.
@@ -159,7 +161,7 @@ void RemovalLog::RecordRename(const FanotifyGroup::Event& event) {
 void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
   ++sequence_;
   if (event.handle.empty()) lost_sequence_ = sequence_;
-  if (event.starts_batch) linked_inodes_by_tid_.clear();
+  if (event.starts_batch) replaceable_inodes_.clear();
   if (starts_.empty()) return;
   const auto rename = renames_by_tid_.extract(event.pid);
   if (event.name.empty() || event.name == ".") {
@@ -171,11 +173,12 @@ void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
   const bool is_creation = (event.mask & FAN_CREATE) != 0;
   // A link reports FAN_ATTRIB before FAN_CREATE.
   if (is_creation && !AddInode(inode_hash, sequence_)) {
-    linked_inodes_by_tid_[event.pid].emplace(GetBirthSequence(inode_hash), inode_hash);
+    replaceable_inodes_[{event.pid, false}].emplace(GetBirthSequence(inode_hash), inode_hash);
   }
-  // In a merged event, the deletion can have preceded a link.
-  if ((event.mask & FAN_DELETE) != 0) RecordRemoval(change, inode_hash, sequence_);
-  if (is_creation) RecordArrival(change, inode_hash);
+  // A merged event has no order. If the inode keeps the name, its later loss counts as a removal.
+  const uint64_t entry_mask = event.mask & kEntryMask;
+  if (entry_mask == FAN_DELETE) RecordRemoval(change, inode_hash, sequence_);
+  if (entry_mask == FAN_CREATE) RecordArrival(change, inode_hash);
   if ((event.mask & FAN_ATTRIB) != 0) RecordAttributeChange(inode_hash);
 }
 

@@ -96,8 +96,11 @@ class RemovalLog {
   absl::flat_hash_map<size_t, uint64_t> attribute_sequences_;  // By inode hash.
   uint64_t lost_attribute_sequence_ = 0;
   absl::flat_hash_map<pid_t, Rename> renames_by_tid_;  // Each thread's last event, if a rename.
-  // The birth sequences and hashes of the inodes that each thread has linked in this batch.
-  absl::flat_hash_map<pid_t, std::set<std::pair<uint64_t, size_t>>> linked_inodes_by_tid_;
+  // By thread and by whether they are directories: the birth sequences and hashes of the inodes
+  // whose FAN_ATTRIB in this batch can include that of a later replacement. These are the files
+  // that the thread has linked to, and the directories that it has both changed and removed.
+  absl::flat_hash_map<std::pair<pid_t, bool>, std::set<std::pair<uint64_t, size_t>>>
+      replaceable_inodes_;
   absl::flat_hash_map<std::string, RemovalsByName> removals_by_handle_;
   size_t removal_bytes_ = 0;
   // The last removal that has not been stored: in each directory, and in an unknown one.

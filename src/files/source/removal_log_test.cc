@@ -40,6 +40,17 @@ TEST(RemovalLogTest, HardLinkMakesOnlyTheRenamesOfItsBatchReplacements) {
   EXPECT_EQ(log.ListRemovedNames(start, "job"), (Names{{"input", false}}));
 }
 
+TEST(RemovalLogTest, AttributeChangesOfEndedWatchesUseNoRoom) {
+  RemovalLog log({.max_inode_count = 1});
+  const uint64_t first = log.AddWatch();
+  log.RecordEvent({FAN_ATTRIB, "job", "a", 0, "a"});
+  const uint64_t second = log.AddWatch();
+  log.RemoveWatch(first);
+  log.RecordEvent({FAN_ATTRIB, "job", "b", 0, "b"});
+  EXPECT_FALSE(log.HasAttributeChange(second, "a"));
+  EXPECT_TRUE(log.HasAttributeChange(second, "b"));
+}
+
 TEST(RemovalLogTest, MassDeletionSparesOtherDirectories) {
   RemovalLog log({.max_removal_bytes = 8192});
   const uint64_t start = log.AddWatch();
