@@ -23,7 +23,7 @@ Found by a reviewer (a model) of [an earlier fix](audit_deletes_replica_that_dra
 | The audit (`DeleteUnlistedReplica`) | Registers the deletion. Verifies both listed copies. Rewrites the record unchanged unless it lists this host; for a job's file without a record, it rewrites `history/version`. Deletes the copy unless that was canceled |
 
 So a listing succeeds only if its copy exists. The minimum age only saves a slow move from repeating its copy.
-A commit checks for a drain again after its listing, and moves that replica before it returns.
+A commit checks for a drain again after each copy (`CommitAvoidsAHostThatIsDrainedDuringItsCopy`, which failed without that). It does so after its listing too, and then moves that replica before it returns.
 
 **Rejected.** A verification by `drain`. It cannot tell which files have left a host that is down, or that an earlier command has drained, and it would leave the moves after a host's loss unprotected.
 

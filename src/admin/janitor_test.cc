@@ -389,6 +389,40 @@ TEST_F(JanitorTest, ConfirmationReplacesAReplicaThatWasLostBeforeTheLedgerListed
     EXPECT_TRUE(GetHost(index).directory->ListFiles("f").at(0).is_confirmed);
 }
 
+TEST_F(JanitorTest, CommitAvoidsAHostThatIsDrainedDuringItsCopy) {
+  auto result = MakeResultReference("f", 1, GetValue(ReplicateResult(MakeTextReader(text_))));
+  const auto set_draining = [&](int index, bool is_draining) {
+    ASSERT_OK(HostCatalog(etcd_.GetClient())
+                  .SetDraining(absl::StrCat("host", index), is_draining, GetTestDeadline()));
+    ASSERT_TRUE(WaitUntil([&] {
+      return GetValue(GetHost(1).hosts.GetLiveHosts(GetTestDeadline()))[index].is_draining() ==
+             is_draining;
+    }));
+  };
+  for (const int index : {0, 2}) set_draining(index, true);
+
+  // Leases on both replicas stop the copy to host3.
+  std::vector<UniqueFd> leases;
+  for (const int index : {1, 2}) {
+    const UniqueFd& lease = leases.emplace_back(
+        open(GetReplicaPath(index, result.record()).c_str(), O_RDONLY | O_CLOEXEC));
+    ASSERT_EQ(fcntl(lease.Get(), F_SETSIG, SIGURG), 0);
+    ASSERT_EQ(fcntl(lease.Get(), F_SETLEASE, F_WRLCK), 0);
+  }
+  ReplicaPlacement placement(etcd_.GetClient(), GetContext(1).MakeReplicaClient(), {});
+  auto status =
+      std::async(std::launch::async, [&] { return placement.AvoidDrainingHosts(result); });
+  const auto is_intact = [](const UniqueFd& lease) {
+    return fcntl(lease.Get(), F_GETLEASE) == F_WRLCK;
+  };
+  ASSERT_TRUE(WaitUntil([&] { return !std::ranges::all_of(leases, is_intact); }));
+  set_draining(3, true);
+  set_draining(0, false);
+  leases.clear();
+  ASSERT_OK(status.get());
+  EXPECT_THAT(result.record().replica_hosts(), ElementsAre("host1", "host0"));
+}
+
 TEST_F(JanitorTest, ConfirmationLeavesAHostThatWasDrainedBeforeTheLedgerListedIt) {
   CreateFork(MakeTestRecord("f", 1));
   ASSERT_OK(HostCatalog(etcd_.GetClient()).SetDraining("host2", true, GetTestDeadline()));

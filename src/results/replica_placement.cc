@@ -31,11 +31,16 @@ absl::StatusOr<bool> ReplicaPlacement::IsOtherHostDraining(const std::string& ho
 }
 
 absl::Status ReplicaPlacement::AvoidDrainingHosts(proto::ResultReference& result) {
-  for (std::string& host_name : *result.mutable_record()->mutable_replica_hosts()) {
-    FF_ASSIGN_OR_RETURN(const bool is_draining, IsOtherHostDraining(host_name));
-    if (!is_draining) continue;
-    const absl::StatusOr<MoveTarget> target = CopyToTarget(result, host_name, MoveReason::kDrain);
-    if (target.ok()) host_name = target->host_name;
+  bool has_moved = true;  // During a copy, a drain of any of the hosts can start and return.
+  for (size_t pass = 0; pass < kMaxTargetTries && std::exchange(has_moved, false); ++pass) {
+    for (std::string& host_name : *result.mutable_record()->mutable_replica_hosts()) {
+      FF_ASSIGN_OR_RETURN(const bool is_draining, IsOtherHostDraining(host_name));
+      if (!is_draining) continue;
+      const absl::StatusOr<MoveTarget> target = CopyToTarget(result, host_name, MoveReason::kDrain);
+      if (!target.ok()) continue;
+      host_name = target->host_name;
+      has_moved = true;
+    }
   }
   return absl::OkStatus();
 }
