@@ -343,6 +343,9 @@ absl::Status DataDirectory::DeleteFileIf(
   const auto deletion = pending_deletions_.emplace(FileKey(fork_id, file_name), true);
   start_lock.Release();
   const absl::StatusOr<bool> should_delete = is_obsolete();
+  // The blocks of a large file are freed at its last close, which so happens without the mutex.
+  const absl::StatusOr<UniqueFd> file =
+      should_delete.value_or(false) ? OpenFile(fork_id, file_name) : UniqueFd();
   const absl::MutexLock lock(&confirmation_mutex_);
   const bool is_allowed = pending_deletions_.extract(deletion).mapped();
   return is_allowed && should_delete.value_or(false) ? DeleteFile(fork_id, file_name)
