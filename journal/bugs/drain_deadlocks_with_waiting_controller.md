@@ -7,7 +7,7 @@ Found by a tester (a model) of the operator's tools.
 **Cause.** `drain` waits for the controller's task queue, and an elastic fork waits for draining hosts. Nothing ended such a controller.
 
 **Fix.** The watchdog ends a controller on a draining host if its fork is queued and the job has no usable host. That counts as a condition of the pool, so the job waits as a record.
-A controller whose fork has started keeps its work.
+A controller whose fork has started is ended only after 8 s in which its unfinished clones have no host that is up.
 
 **Cost.** That job loses its fork's position in the queue.
 

@@ -185,6 +185,27 @@ def test_job_runs_on_the_only_host_with_a_replica(own_site):
     own_site.assert_job_succeeds(own_site.submit_job(sample, *options), sample)
 
 
+def test_job_starts_again_if_only_its_launching_host_can_still_run_a_clone(own_site):
+    pool = own_site.pool
+    clone_hosts = ",".join(own_site.list_image_hosts())
+
+    def start_job_with_remote_clone():  # The job's ID decides which host gets the controller.
+        sample, gate_path = own_site.create_gated_sample()
+        job_id = own_site.submit_job(sample, f"--clone-hosts={clone_hosts}")
+        job = own_site.wait_until_running(sample)
+        clone_host = pool.read_json("inspect", job["fork_id"])["members"][-1]["host"]
+        if clone_host != job["controller_host"]:
+            return job_id, sample, gate_path, clone_host
+        gate_path.unlink()
+        own_site.run_command("wait", job_id)
+
+    job_id, sample, gate_path, clone_host = wait_until(start_job_with_remote_clone, 240)
+    pool.inject_fault(clone_host, "kill")
+    gate_path.unlink()
+    own_site.run_command("wait", job_id, "--timeout=90")
+    assert sample.has_correct_output()
+
+
 def test_submission_waits_for_a_quorum_after_the_index_load(own_site):
     sample = own_site.create_sample()
     process, index_file = start_loading_submission(own_site, sample)

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "base/sleep.h"
 #include "base/thread_start.h"
+#include "cluster/member/member_rules.h"
 #include "job_service/records/host_call.h"
 #include "job_service/records/job_rules.h"
 #include "job_service/records/peer_check.h"
@@ -16,6 +17,19 @@ constexpr Duration kProbeInterval = 2s;
 // Both limits outlast the lease of a host that is down. The count excludes a pause of this host.
 constexpr Duration kPartitionTimeout = 8s;
 constexpr int kMinFailedProbeCount = 2;
+
+// Whether `fork` has unfinished clones, and none of them is on a host that is up.
+bool AwaitsHostsForAllClones(const HostContext& context, const ForkState& fork) {
+  if (fork.record.phase() != proto::ForkRecord::COMMITTED) return false;
+  bool has_unfinished_clone = false;
+  for (const proto::MemberRecord& clone : std::span(fork.members).subspan(1)) {
+    if (clone.state() != proto::MemberRecord::RUNNING) continue;
+    const auto host = context.hosts.FindLiveHost(clone.host().name(), GetEtcdDeadline());
+    if (host.ok() && IsSameHost(*host, clone.host())) return false;
+    has_unfinished_clone = true;
+  }
+  return has_unfinished_clone;
+}
 
 }  // namespace
 
@@ -45,7 +59,7 @@ void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
     const bool is_partitioned = failure_count >= kMinFailedProbeCount &&
                                 Clock::now() >= first_failure_time + kPartitionTimeout;
     error = is_partitioned ? absl::UnavailableError(status.message()) : CheckStall(stop_token);
-    if (error.ok()) error = CheckDrain();
+    if (error.ok()) error = CheckCloneHosts();
   }
   const absl::MutexLock lock(&mutex_);
   error_.Update(error);
@@ -69,21 +83,40 @@ absl::Status ControllerWatchdog::CheckNetwork() {
   return AddContext(PingHost(context_, *host), "no answer from the host that launched the image");
 }
 
-// The drain of this host waits for the controller, whose queued fork waits for the end of a drain.
-absl::Status ControllerWatchdog::CheckDrain() {
+// An elastic fork waits for hosts without limit, although the controller itself can be the
+// obstacle.
+std::string ControllerWatchdog::FindReasonToRelaunch() {
   const auto hosts = context_.hosts.GetLiveHosts(GetEtcdDeadline());
+  if (record_.has_ending_state() || !hosts.ok()) return "";
+  const std::vector<const proto::HostRecord*> usable_hosts = FilterUsableHosts(record_, *hosts);
   const auto is_this_host_draining = [this](const proto::HostRecord& host) {
     return host.is_draining() && host.host().name() == context_.GetHostName();
   };
-  if (record_.has_ending_state() || !hosts.ok() ||
-      std::ranges::none_of(*hosts, is_this_host_draining) ||
-      !FilterUsableHosts(record_, *hosts).empty()) {
-    return absl::OkStatus();
+  // That drain waits for the controller.
+  if (usable_hosts.empty() && std::ranges::any_of(*hosts, is_this_host_draining)) {
+    return "each of the job's clone hosts is down or draining";
   }
-  const auto fork =
-      ForkStore(context_.etcd).ReadMember(GetForkId(), /*member_id=*/0, GetEtcdDeadline());
-  if (!fork.ok() || fork->record.phase() != proto::ForkRecord::QUEUED) return absl::OkStatus();
-  return absl::FailedPreconditionError("each of the job's clone hosts is down or draining");
+  if (usable_hosts.size() == 1 && IsSameHost(usable_hosts[0]->host(), launch_host_) &&
+      std::ranges::count(*hosts, false, &proto::HostRecord::is_draining) > 1) {
+    return absl::StrFormat(
+        "only %s can run the job's clones, and another host must launch its image",
+        launch_host_.name());
+  }
+  return "";
+}
+
+absl::Status ControllerWatchdog::CheckCloneHosts() {
+  const std::string reason = FindReasonToRelaunch();
+  const TimePoint previous_time = std::exchange(relaunch_time_, TimePoint::max());
+  if (reason.empty()) return absl::OkStatus();
+  const auto fork = ForkStore(context_.etcd).ReadFork(GetForkId(), GetEtcdDeadline());
+  if (!fork.ok()) return absl::OkStatus();
+  if (fork->record.phase() == proto::ForkRecord::QUEUED)
+    return absl::FailedPreconditionError(reason);
+  if (!AwaitsHostsForAllClones(context_, *fork)) return absl::OkStatus();
+  // The job keeps its work if a host returns soon.
+  relaunch_time_ = std::min(previous_time, Clock::now() + kPartitionTimeout);
+  return Clock::now() < relaunch_time_ ? absl::OkStatus() : absl::FailedPreconditionError(reason);
 }
 
 std::string ControllerWatchdog::GetForkId() {

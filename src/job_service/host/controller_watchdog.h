@@ -28,7 +28,9 @@ class ControllerWatchdog {
  private:
   void RunProbes(const std::stop_token& stop_token);
   absl::Status CheckNetwork();
-  absl::Status CheckDrain();
+  absl::Status CheckCloneHosts();
+  // Returns an empty string unless the controller must end while its fork has no clone.
+  std::string FindReasonToRelaunch();
   std::string GetForkId();
   absl::Status CheckStall(const std::stop_token& stop_token);
   // Returns an empty string until the stall has lasted long enough for a replacement.
@@ -43,7 +45,8 @@ class ControllerWatchdog {
   TimePoint stall_start_time_ ABSL_GUARDED_BY(mutex_);
   absl::Status error_ ABSL_GUARDED_BY(mutex_);
 
-  // Only thread_ uses these two.
+  // Only thread_ uses these three.
+  TimePoint relaunch_time_ = TimePoint::max();
   std::string launched_fork_id_ = record_.summary().fork_id();
   proto::HostReference launch_host_;  // Of that fork, unless an earlier controller has started it.
   std::jthread thread_;
