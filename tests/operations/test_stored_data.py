@@ -1,8 +1,10 @@
 """Applies each procedure of an operator, and each fault of a disk, to each kind of stored file."""
 
 import base64
+import contextlib
 import re
 import shutil
+import subprocess
 import sys
 
 import pytest
@@ -228,6 +230,23 @@ def test_history_keeps_its_hosts_until_root_gives_it_up(create_pool):
     for host in HOLDERS:
         pool.run_command("forget", host)
     assert pool.read_json("jobs") == []
+
+
+def test_history_waits_for_hosts_that_register_again(create_pool):
+    pool = create_pool(3)
+    pool.run_command("drain", "host0")
+    fill_history_segment(pool)
+    pool.inject_fault("host0,host1,host2", "pause")
+    wait_until(lambda: not list_keys(pool, "/flockfork/directory/hosts/"))
+    pool.inject_fault("host0", "resume")
+    wait_until(lambda: list_keys(pool, "/flockfork/directory/hosts/"))
+    command = ("env", "-u", "FLOCKFORK_POOL", pool.flockfork_path, "jobs")  # It asks only host0.
+    process = pool.start_command("local", "exec", "host0", "--", *command)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout=2)
+    pool.inject_fault("host1,host2", "resume")
+    output, error = process.communicate(timeout=120)
+    assert process.returncode == 0 and len(output.splitlines()) > 256, error
 
 
 @pytest.mark.parametrize("end", ["kill", "wait"])

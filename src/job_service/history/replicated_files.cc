@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cluster/placement/placement.h"
 #include "job_service/records/host_call.h"
@@ -15,6 +16,21 @@ using Replica = proto::ReplicatedFile::Replica;
 
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kDeleteTimeout = 1s;
+
+// After an outage of etcd, which ends this host's lease too, the others need a moment to register.
+void WaitForRegistrations(const HostContext& context, int host_count,
+                          absl::FunctionRef<bool(const proto::HostRecord&)> is_needed) {
+  constexpr Duration kRegistrationTimeout = 10s;
+  constexpr Duration kPollInterval = 200ms;
+  const HostRegistry& registry = context.registry;
+  for (const TimePoint deadline = Clock::now() + kRegistrationTimeout; Clock::now() < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
+    if (registry.HasLease() && Clock::now() >= registry.GetLastExpiryTime() + kRegistrationTimeout)
+      return;
+    const auto hosts = context.hosts.GetLiveHosts(GetEtcdDeadline());
+    if (!hosts.ok() || std::count_if(hosts->begin(), hosts->end(), is_needed) >= host_count) return;
+  }
+}
 
 // Sends `content` too, unless it is null.
 absl::StatusOr<proto::ReplicaContent> CallReplicaHost(
@@ -48,6 +64,8 @@ absl::Status ReplicatedFiles::WriteFile(const std::string& name, const std::stri
   proto::ReplicatedFile file;
   file.set_name(name);
   file.set_digest(ComputeSha256(content));
+  WaitForRegistrations(context_, kReplicaCount,
+                       [](const proto::HostRecord& host) { return !host.is_draining(); });
   FF_RETURN_IF_ERROR(AddReplicas(file, content, /*allows_draining_hosts=*/false, request));
   *request.add_on_success() = MakeRecordPut(kReplicatedFilePrefix + name, file);
   return absl::OkStatus();
@@ -116,6 +134,9 @@ absl::StatusOr<std::map<std::string, proto::ReplicatedFile>> ReplicatedFiles::Li
 }
 
 absl::StatusOr<std::string> ReplicatedFiles::ReadFile(const proto::ReplicatedFile& file) const {
+  WaitForRegistrations(
+      context_, std::min(file.replicas_size(), 1),
+      [&](const proto::HostRecord& host) { return HasReplicaOn(file, host.host().name()); });
   std::string message = "cannot read " + file.name();
   std::vector<std::string> damaged_names;
   for (const Replica& replica : file.replicas()) {
