@@ -9,5 +9,7 @@ The output was right.
 `docs/commands.md` says so ("lost or cut off"), but `docs/guarantees.md` and the rule allowed only the end of the daemon.
 The stronger statement cannot be kept, unless a fork waits without limit for a host that may never return.
 
-**Change.** The rule and that page now also allow a fault of the job's own host that lasts at least a lease, and covers the job's end. Shorter faults, and those of other hosts,
+**Change.** The rule and that page now also allow an isolation of the job's own host that lasts at least a lease, and covers the job's end. Shorter faults, and those of other hosts,
 are still violations: `test_successful_job_is_listed_as_unknown_if_its_host_lost_its_lease`.
+
+A reviewer found that the first version also excused slow links, isolations that had healed, and forks that are not jobs. It was narrowed, and the test has the first two boundaries.

@@ -11,3 +11,5 @@ lane's path, so that a static helper counted a third of the reads. Its shell als
 The first fix changed only `IsKnownProgram`, and so missed the third script. Narrower globs were rejected: executables such as `STAR-2.7.10b` would lose their profile.
 
 **Tests.** The two `test_script_with_an_aligners_prefix_*`, and the refusals of `--detach` in `test_job_records.py`. All fail on the old code (seen).
+
+**A regression.** A reviewer found that Debian's launcher `STARlong` was then refused with `--detach`. The glob now names it: `KnowsOnlyTheLauncherScriptsOfAnAligner`.

@@ -12,3 +12,7 @@ Accepting further tags was rejected, since FASTQ output can start with any. A ru
 **Cost.** Reads whose names start with `@` can fail a job with SAM output, unless it has `--header-lines`.
 
 **Test.** `RefusesHeaderWithMalformedLine`. It fails without the check (seen).
+
+**The first line.** A reviewer found that the whole header still repeated if its first line was the malformed one. A known tag before a space is now refused there too.
+
+**Open.** A first line with an unknown tag looks like the start of FASTQ output, and the controller sees only 8 bytes of a task's body: `unknown_first_header_line_repeats_header`.

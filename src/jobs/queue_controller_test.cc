@@ -99,14 +99,19 @@ TEST(QueueControllerTest, FirstForkIsRepeatedIfTheParentIsUnavailable) {
 }
 
 TEST(QueueControllerTest, JobWithoutAForkWaitsForItsDaemonUpToTheQueueTimeout) {
-  for (const Duration queue_timeout : {0s, 1s, 60s}) {
+  const auto get_phase_after_outage = [](Duration queue_timeout, Duration outage_duration) {
     FakeJobIo io({.queue_timeout = queue_timeout});
     io.StopDaemon();
-    io.AdvanceTime(std::max(queue_timeout, kForkRecoveryTimeout) + 1s);
+    io.AdvanceTime(outage_duration);
     io.is_daemon_up = true;
     io.AdvanceTime(1s);
-    EXPECT_EQ(io.controller.GetPhase(),
-              queue_timeout == 0s ? JobPhase::kSucceeded : JobPhase::kFailed);
+    return io.controller.GetPhase();
+  };
+  EXPECT_EQ(get_phase_after_outage(0s, 1h), JobPhase::kSucceeded);
+  for (const Duration queue_timeout : {1s, 60s}) {
+    const Duration limit = std::max(queue_timeout, kForkRecoveryTimeout);
+    EXPECT_EQ(get_phase_after_outage(queue_timeout, limit - 1s), JobPhase::kSucceeded);
+    EXPECT_EQ(get_phase_after_outage(queue_timeout, limit + 1s), JobPhase::kFailed);
   }
 }
 

@@ -217,12 +217,20 @@ def test_successful_job_is_listed_as_unknown_only_if_its_daemon_ended():
     assert_boundary("check_job_state", events, *faults)
 
 
-@pytest.mark.parametrize("host, times", [("submitter", (99, 101)), ("a", (95, 105))])
-def test_successful_job_is_listed_as_unknown_if_its_host_lost_its_lease(host, times):
+@pytest.mark.parametrize(
+    "host, action, times",
+    [
+        ("submitter", "isolate", (99, 101)),
+        ("submitter", "isolate", (83, 91)),
+        ("submitter", "slow-link", (95, 105)),
+        ("a", "isolate", (95, 105)),
+    ],
+)
+def test_successful_job_is_listed_as_unknown_if_its_host_lost_its_lease(host, action, times):
     events = describe_job("job")
     events[-1]["report"]["state"] = "unknown"
     excusing_fault = describe_fault("submitter", "isolate", (95, 105))
-    other_fault = describe_fault(host, "isolate", times)
+    other_fault = describe_fault(host, action, times)
     assert_boundary("check_job_state", events, [excusing_fault], [other_fault])
 
 

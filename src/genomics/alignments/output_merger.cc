@@ -20,6 +20,13 @@ bool StartsWithAny(std::string_view text, const std::array<std::string_view, kSi
   return std::ranges::any_of(prefixes, [text](auto prefix) { return text.starts_with(prefix); });
 }
 
+// Without a SAM `header`, a line with @ can start a FASTQ record, whose name is never a tag.
+bool StartsWithMalformedHeaderLine(std::string_view body, std::string_view header) {
+  return StartsWithSamHeaderLine(header)
+             ? body.starts_with('@')
+             : body.size() > 3 && body[3] == ' ' && IsSamHeaderTag(body.substr(0, 3));
+}
+
 }  // namespace
 
 absl::Status OutputMerger::AppendParentOutput(std::string_view text) {
@@ -47,7 +54,7 @@ absl::Status OutputMerger::AppendTaskOutput(std::string_view text) {
     output_header_ = std::move(header);
     return write_(text);
   }
-  if (!header_line_count_.has_value() && StartsWithSamHeaderLine(header) && body.starts_with('@')) {
+  if (!header_line_count_.has_value() && StartsWithMalformedHeaderLine(body, header)) {
     return absl::FailedPreconditionError(
         "the program's SAM header has a line that does not start with @HD, @SQ, @RG, @PG or @CO "
         "and a tab, so its end is unknown; correct that line, or pass --header-lines");

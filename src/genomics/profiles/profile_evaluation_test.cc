@@ -3,6 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "base/test_support.h"
+
 namespace flockfork {
 namespace {
 
@@ -82,6 +86,15 @@ TEST(ProfileEvaluationTest, DoesNotVouchForAScriptWithAnAlignersName) {
   ProcessDescription process = ParseCommand("minimap2 ./minimap2 {1}");
   process.executable_name = "python3";
   EXPECT_FALSE(IsSplitSafeCommand(process, {}));
+}
+
+TEST(ProfileEvaluationTest, KnowsOnlyTheLauncherScriptsOfAnAligner) {
+  const TemporaryDirectory directory;
+  for (const std::string name : {"STAR", "STARlong", "STAR_align.sh", "STARlong.sh"}) {
+    const std::filesystem::path path = directory.GetPath() / name;
+    std::ofstream(path) << "#!/bin/sh\n";
+    EXPECT_EQ(IsKnownProgram(path, {}), !name.ends_with(".sh")) << name;
+  }
 }
 
 }  // namespace

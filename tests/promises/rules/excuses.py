@@ -11,7 +11,6 @@ from promises.fault_log import (
     KILL_SNAPSHOTS_KIND,
     LEASE_SECONDS,
     ORDERLY_RESTART_KIND,
-    REACHABLE_HOST_KINDS,
     exclude_snapshot_kills,
     has_kind,
     is_overlapping,
@@ -200,16 +199,8 @@ def has_external_cause(fork: Fork, attempt: Attempt) -> bool:
 
 
 def may_lose_outcome(history: History, host: str, start_time: float, end_time: float) -> bool:
-    """Whether the daemon of a queue that completed in the interval ended before it reached etcd,
-    or was cut off beyond its lease at the interval's end."""
+    """Whether the daemon of a queue that completed in the interval ended before it reached etcd."""
     faults = history.faults
-    if any(
-        fault["host"] == host
-        and fault["action"] not in REACHABLE_HOST_KINDS
-        and fault["end_time"] - fault["start_time"] >= LEASE_SECONDS
-        for fault in faults.list_faults(end_time, end_time, [host])
-    ):
-        return True
     end_time += history.slack_seconds
     while not faults.has_fault_of_kind(start_time, end_time, host, DAEMON_EXIT_KINDS):
         times = (end_time - history.slack_seconds, end_time)
@@ -217,6 +208,17 @@ def may_lose_outcome(history: History, host: str, start_time: float, end_time: f
             return False
         end_time += 1  # The daemon repeats its write until it reaches etcd.
     return True
+
+
+def is_isolated_beyond_lease(history: History, host: str, time: float) -> bool:
+    """Whether `time` is within an isolation of `host` that has lasted at least a lease."""
+    return any(
+        fault["host"] == host
+        and fault["action"].startswith("isolate")
+        and fault["start_time"] <= time <= fault["end_time"]
+        and fault["end_time"] - fault["start_time"] >= LEASE_SECONDS
+        for fault in history.faults.list_faults(time, time, [host])
+    )
 
 
 def list_draining_hosts(history: History, start_time: float, end_time: float) -> set[str]:

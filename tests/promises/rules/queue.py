@@ -23,6 +23,7 @@ from promises.history import (
     parse_time,
 )
 from promises.rules.excuses import (
+    is_isolated_beyond_lease,
     is_masked_by_standby,
     is_refused_by_drain,
     list_draining_hosts,
@@ -178,6 +179,7 @@ def check_job_state(history: History) -> Iterator[object]:
             if report["state"] == "succeeded":
                 continue
             is_lost = may_lose_outcome(history, job.hosts[0], *times)
+            is_lost |= is_isolated_beyond_lease(history, job.hosts[0], times[1])
             if is_last and not (is_lost and report["state"] == "unknown"):
                 yield report
             if not is_last and not history.faults.list_faults(*times, job.hosts):
