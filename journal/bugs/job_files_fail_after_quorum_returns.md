@@ -11,3 +11,6 @@ Found by a tester (a model) of the core: `url_submission_fails_after_quorum_retu
 **Cost.** In that time, a call whose hosts are really down fails up to 10 s later.
 
 **Test.** `test_history_waits_for_hosts_that_register_again`, which failed on the old code. Only the tester's script has run the write.
+
+**An earlier fix, undone.** 33df4e32 made the submitter repeat its call for 15 s. It fixed the first script, but a submission without a daemon then took 19 s to fail,
+and the wait in `ReplicatedFiles` made it redundant.

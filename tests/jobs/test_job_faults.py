@@ -1,6 +1,5 @@
 """Jobs whose controller, submitter or etcd is lost."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -9,8 +8,6 @@ import pytest
 from jobs.job_samples import Sample
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
 from local_pool import FLOCKFORK_PATH, wait_until
-from storage.s3_server import format_s3_variables, run_s3_server
-from storage.storage_network import StorageNetwork
 
 # With the new jobs' first tries, this exceeds the 60 s after which an ordinary task queue fails.
 OUTAGE_SECONDS = 50
@@ -89,26 +86,6 @@ def test_job_that_waits_for_etcd_survives_a_restart_of_its_daemon(create_pool, t
     pool.inject_fault("host0", "restart")
     assert process.wait(timeout=120) == 0, process.stderr.read()
     assert (tmp_path / "out.fa").read_text() == ">read\nA\n"
-
-
-def test_submission_with_credentials_waits_for_two_hosts_that_can_store_them(site):
-    """As after an outage of etcd, only the submitting host is ready at first."""
-    sample, pool = site.create_sample(), site.pool
-    other_hosts = [host["host"] for host in pool.read_json("hosts") if host["host"] != "host0"]
-    with run_s3_server(StorageNetwork(pool)) as server:
-        sample.output_path = f"{server.create_bucket()}/output.sam"
-        for host in other_hosts:
-            pool.run_command("drain", host, "--no-wait")
-        environment = pool.environment | format_s3_variables(server.endpoint_url)
-        arguments = site.format_map_arguments(sample, "--detach")
-        process = pool.start_command(*arguments, env=environment)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(timeout=2)
-        for host in other_hosts:
-            pool.run_command("drain", host, "--cancel")
-        job_id, error = process.communicate(timeout=120)
-        assert process.returncode == 0, error
-        site.run_command("wait", job_id.strip())
 
 
 def test_queued_and_new_jobs_wait_through_a_lost_quorum(site):

@@ -7,7 +7,6 @@
 
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/mergers/merged_files.h"
-#include "jobs/queue_controller.h"
 #include "map/detached/path_resolver.h"
 #include "map/job/direct_access.h"
 #include "map/job/input_guard.h"
@@ -207,12 +206,10 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
 
 absl::StatusOr<std::string> SendSubmission(const DetachedSubmission& submission,
                                            const proto::JobCall& call) {
-  // After an outage of etcd, the hosts for the job's replicas need a moment to register again.
-  const StoreOutageRetry retry(submission.options.fork_attributes.queue_timeout_ms * 1ms,
-                               kForkRecoveryTimeout);
-  const auto submit_job = [&] { return JobClient({submission.admin_socket_path}).SubmitJob(call); };
-  FF_ASSIGN_OR_RETURN(const proto::JobSummary summary,
-                      retry.RunCall(submit_job, /*outage_time=*/Clock::now()));
+  const StoreOutageRetry retry(submission.options.fork_attributes.queue_timeout_ms * 1ms);
+  FF_ASSIGN_OR_RETURN(const proto::JobSummary summary, retry.RunCall([&] {
+    return JobClient({submission.admin_socket_path}).SubmitJob(call);
+  }));
   return summary.job_id();
 }
 

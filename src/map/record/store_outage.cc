@@ -4,7 +4,6 @@
 
 #include <iostream>
 #include <thread>
-#include <utility>
 
 namespace flockfork {
 namespace {
@@ -42,14 +41,16 @@ bool IsStoreQuotaError(const absl::Status& error) {
 }
 
 // The error of a fork passes through the program, which keeps only its text.
-bool StoreOutageRetry::WaitForRetry(const absl::Status& error, Outage& outage) const {
+bool StoreOutageRetry::WaitForRetry(const absl::Status& error,
+                                    std::optional<TimePoint>& outage_time) const {
   if (Clock::now() >= deadline_) return false;
   if (absl::StrContains(error.message(), "etcd is unavailable")) {
-    if (!std::exchange(outage.is_reported, true)) {
+    if (!outage_time.has_value()) {
       std::cerr << absl::StrCat("flockfork: waiting, because ", error.message(), "\n");
     }
-    outage.last_time = Clock::now();
-  } else if (!absl::IsUnavailable(error) || Clock::now() >= outage.last_time + restart_timeout_) {
+    outage_time = Clock::now();
+  } else if (!outage_time.has_value() || !absl::IsUnavailable(error) ||
+             Clock::now() >= *outage_time + restart_timeout_) {
     return false;
   }
   std::this_thread::sleep_for(kRetryInterval);

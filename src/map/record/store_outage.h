@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/time.h"
 #include "map/parent/job_parent.h"
@@ -14,30 +15,26 @@ bool IsStoreQuotaError(const absl::Status& error);
 class StoreOutageRetry {
  public:
   // `queue_timeout` limits the waits, unless it is 0. A call that has waited is also repeated while
-  // its daemon or another host is unavailable, for `restart_timeout`.
+  // the daemon is unavailable, for `restart_timeout`.
   explicit StoreOutageRetry(Duration queue_timeout, Duration restart_timeout = 0s)
       : deadline_(queue_timeout > 0s ? Clock::now() + queue_timeout : TimePoint::max()),
         restart_timeout_(restart_timeout) {}
 
   // Repeats `call`, which returns an absl::Status or an absl::StatusOr, while etcd causes its
-  // error. `outage_time` is when an outage may have ended before the call.
+  // error.
   template <typename Call>
-  auto RunCall(const Call& call, TimePoint outage_time = TimePoint::min()) const {
-    for (Outage outage{.last_time = outage_time};;) {
+  auto RunCall(const Call& call) const {
+    for (std::optional<TimePoint> outage_time;;) {
       auto result = call();
-      if (!WaitForRetry(GetStatus(result), outage)) return result;
+      if (!WaitForRetry(GetStatus(result), outage_time)) return result;
     }
   }
 
  private:
-  struct Outage {
-    TimePoint last_time;  // Of an error that etcd has caused.
-    bool is_reported = false;
-  };
-
   static const absl::Status& GetStatus(const absl::Status& status) { return status; }
   static const absl::Status& GetStatus(const auto& result) { return result.status(); }
-  bool WaitForRetry(const absl::Status& error, Outage& outage) const;
+  // `outage_time` is that of the last error that etcd has caused.
+  bool WaitForRetry(const absl::Status& error, std::optional<TimePoint>& outage_time) const;
 
   const TimePoint deadline_;
   const Duration restart_timeout_;
