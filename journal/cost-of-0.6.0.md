@@ -23,3 +23,21 @@
 
 Only the four rows with served files have ranges that do not overlap. Most other medians are a few percent higher, and that of the cheap Python items 11%. Nothing was profiled, so no
 difference is assigned to one fix. Detached jobs, S3 and separate machines were not measured.
+
+## With small pages on cold hosts
+
+`3e673cad` and 2aad9ded ran in the same way, with a genome of 300 instead of 10 million bases. 2aad9ded [gives a cold host's clones small pages](bugs/foreign_collapse_wrong_page.md).
+
+| Case | `3e673cad` | 2aad9ded |
+|---|---|---|
+| Cold fork, overhead in s | 4.97, 4.59, 4.57 | 4.56, 4.55, 4.56 |
+| Warm fork, overhead in s | 0.176, 0.153, 0.148 | 0.154, 0.162, 0.133 |
+| First start of 64 clones, ms | 225, 192, 214 | 231, 220, 221 |
+| Repeated start, ms | 160, 155, 156 | 159, 158, 161 |
+| Cold `map` job, s | 9.43, 7.87, 9.26 | 7.05, 7.42, 7.39 |
+| Its tasks' CPU time, s | 68.2, 61.0, 66.0 | 64.2, 67.6, 65.7 |
+| `map` job with a new parent, s | 5.93, 5.00, 5.21 | 4.89, 5.06, 5.03 |
+| Python, uneven items, s | 3.61, 3.74, 3.61 | 3.58, 3.64, 3.62 |
+| Python, cheap items, s | 0.67, 0.63, 0.69 | 0.67, 0.69, 0.68 |
+
+No case is slower beyond the noise. Why the cold job is faster was not examined. Long jobs, a 3 GB index and served files were not measured.
