@@ -28,6 +28,8 @@ A reviewer (a model) showed that a program without its permission to execute mad
 | Execute | A file that starts with `#!`, is ELF or has no extension, and has not been written since |
 | Write | Its own file that has not been written since |
 
+Another reviewer (a model) showed it for a file that a new one replaces. So the lookup of a replaced name fails too if it is now unreadable, a FIFO, or a program without an extension and without a bit to execute.
+
 **Test.** `test_file_that_has_lost_a_permission_is_not_denied`, and the cases with `chmod 700` and `touch` of the first two tests above, seen to fail on the old code. `test_renames_links_and_modes_of_data_files_fail_no_long_listing` covers ordinary work.
 
 **Cost.** The event does not tell `chmod` from `chown` or `touch`. After any of them, `stat` fails the attempt for such a file even if it never had the permission. Its open has failed before. The host keeps 200,000 of these events, in 4 MB,

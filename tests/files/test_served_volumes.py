@@ -327,6 +327,8 @@ def test_listing_of_a_written_directory_needs_none_of_its_removed_files(view, ex
         ("rm -r data; echo text >data", "glob.glob('job/*/input')"),
         ("sed -i s/t/T/ data/input; gzip data/input", "os.path.exists('job/data/input')"),
         ("rm data/input; : >data/input", "subprocess.getoutput('tar -c job/data | tar -xO')"),
+        ("touch -d yesterday empty; cp -p empty data/input", "os.path.getsize('job/data/input')"),
+        ("rm data/input; mkfifo data/input", "os.path.isfile('job/data/input')"),
         ("rm link", "glob.glob('job/*/input')"),
         ("chmod 0 data/input", "open('job/data/input').read()"),
         ("chmod 711 data", "glob.glob('job/data/*')"),
@@ -365,6 +367,8 @@ def test_deleted_link_among_links_with_its_extension_is_not_skipped(view):
         ("chmod -x tool.sh", "os.access('job/tool.sh', os.X_OK)"),
         ("chmod 0 input.fq; echo >>input.fq", "os.access('job/input.fq', os.R_OK)"),
         ("chmod -w input.fq", "os.access('job/input.fq', os.W_OK)"),
+        ("cat tool.sh >next; mv next tool", "os.access('job/tool', os.X_OK)"),
+        ("install -m 600 tool next; mv next input.fq", "os.access('job/input.fq', os.R_OK)"),
     ],
 )
 def test_file_that_has_lost_a_permission_is_not_denied(view, script, expression):
@@ -386,9 +390,10 @@ def test_renames_links_and_modes_of_data_files_fail_no_long_listing(view):
     with view.start_fork(prefix=AS_USER) as fork:
         view.run_script(
             "cd job; mv moved.sh renamed.sh; ln linked.sh notes ..; touch progress run.sh;"
-            "chmod g+w tool output.txt; cp -p linked.sh new.sh; chmod 644 new.sh"
+            "chmod g+w tool output.txt; cp -p linked.sh new.sh; chmod 644 new.sh;"
+            "sed -i s/t/T/ progress; sed -i s/b/B/ run.sh; cat tool >draft"
         )
-        names = "renamed.sh linked.sh tool notes progress output.txt new.sh run.sh"
+        names = "renamed.sh linked.sh tool notes progress output.txt new.sh run.sh draft"
         assert fork.evaluate(f"os.system('cd job; ls -l {names} >/dev/null')") == 0
 
 

@@ -364,12 +364,16 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
   if (kind == FileSystemKind::kImmutable) return;
   if (!S_ISDIR(attributes.mode()) || IsAfterFork(version.birth_time_ns())) {
     attributes.set_has_changed(true);
-    // The daemon knows whether the change was one of its attributes.
-    if (S_ISREG(attributes.mode()) && kind != FileSystemKind::kOther &&
-        version.birth_time_ns() != 0 && !IsAfterFork(version.birth_time_ns()) &&
-        LacksUsualPermission(directory_fd, name, attributes)) {
-      attributes.set_handle(GetFileHandle(file.Get()));
-    }
+    // The daemon knows whether the change was one of its attributes, or a replacement.
+    if (!S_ISREG(attributes.mode()) || kind == FileSystemKind::kOther ||
+        version.birth_time_ns() == 0)
+      return;
+    const bool is_suspect =
+        IsAfterFork(version.birth_time_ns())
+            ? (attributes.mode() & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0 &&
+                  !absl::StrContains(name, '.') && HasProgramHeader(directory_fd, name)
+            : version.size_bytes() == 0 || LacksUsualPermission(directory_fd, name, attributes);
+    if (is_suspect) attributes.set_handle(GetFileHandle(file.Get()));
     return;
   }
   // A change of the entries sets both timestamps. A rename sets only one, and those of the

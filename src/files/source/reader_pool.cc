@@ -239,12 +239,13 @@ absl::Status ReaderPool::CompleteAttributes(const proto::FileQuery& query, const
                                             proto::FileAttributes& attributes) const {
   const bool is_closed = !attributes.is_readable() && (attributes.mode() & S_IXOTH) == 0;
   const bool is_file = S_ISREG(attributes.mode());
-  if ((is_file || is_closed) && !attributes.handle().empty() && removal_watch_.has_value() &&
-      !IsTransientFile(path) && removal_watch_->HasAttributeChange(attributes.handle())) {
+  const bool is_old = attributes.version().birth_time_ns() < roots_->fork_time_ns;
+  if ((is_file || is_closed) && is_old && !attributes.handle().empty() &&
+      removal_watch_.has_value() && !IsTransientFile(path) &&
+      removal_watch_->HasAttributeChange(attributes.handle())) {
     return MakeChangedFileError(path);
   }
-  if (is_file) attributes.clear_handle();
-  ApplyRenameWatch(path, attributes);
+  if (!is_file) ApplyRenameWatch(path, attributes);
   const bool is_entry = query.kind() == proto::FileQuery::ATTRIBUTES || path != query.path();
   if (name_log_.has_value() && is_entry && !roots_->directories.contains(path) &&
       name_log_->IsOtherDirectory(query, std::filesystem::path(path).filename(), attributes)) {
@@ -302,6 +303,10 @@ absl::StatusOr<proto::FileResult> ReaderPool::AnswerQuery(const proto::FileQuery
   const bool has_directory_changed = !answer.directory_handle().empty();
   FF_RETURN_IF_ERROR(ApplyRemovalWatch(query, answer));
   FF_RETURN_IF_ERROR(ApplyWhiteouts(query, answer));
+  if (answer.has_attributes()) answer.mutable_attributes()->clear_handle();
+  for (proto::FileAnswer::Entry& entry : *answer.mutable_entries()) {
+    if (entry.has_attributes()) entry.mutable_attributes()->clear_handle();
+  }
   if (name_log_.has_value()) name_log_->AppendAnswer(query, answer, has_directory_changed);
   return result;
 }

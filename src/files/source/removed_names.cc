@@ -14,12 +14,15 @@ namespace {
 
 using NameState = RemovalWatch::NameState;
 
-// A changed file fails the attempt only when it is opened. Programs use a directory or an empty
-// file without that, and get ENOTDIR below a file.
+// A changed file fails the attempt only when it is opened. Programs use a directory, a FIFO or an
+// empty file without that, and get ENOTDIR below a file. The kernel denies an open by itself, and
+// the reader gives a file a handle if it lacks a usual permission.
 bool HidesRemoval(const proto::FileAttributes& successor, NameState state) {
   if (state == NameState::kNotRemoved) return false;
-  return S_ISDIR(successor.mode()) || state == NameState::kRemovedDirectory ||
-         (S_ISREG(successor.mode()) && successor.version().size_bytes() == 0);
+  return S_ISDIR(successor.mode()) || S_ISFIFO(successor.mode()) ||
+         state == NameState::kRemovedDirectory ||
+         (S_ISREG(successor.mode()) && (successor.version().size_bytes() == 0 ||
+                                        !successor.is_readable() || !successor.handle().empty()));
 }
 
 std::string GetExtension(const std::string& name) {

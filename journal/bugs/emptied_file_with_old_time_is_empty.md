@@ -1,0 +1,15 @@
+# A file that `cp -p` had emptied passed for empty
+
+Found by a reviewer (a model).
+
+**Symptom.** After the fork, `cp -p` overwrote a served file with an old, empty one. The clone found it empty, and committed.
+
+**Cause.** An empty file counted as emptied only with a modification time after the fork.
+
+**Fix.** The lookup of an old, empty file also fails the attempt if [the watch has seen a change of its attributes](changed_mode_gives_eacces.md#the-permissions-to-execute-and-write).
+
+**Test.** The case with `cp -p` of `test_change_does_not_pass_for_an_absent_file`, seen to fail on the old code.
+
+**Cost.** A `chmod` or `chown` of an old, empty file fails its lookup too.
+
+**Open** without the watch: on a file server, and for a clone's own file in a nested fork.
