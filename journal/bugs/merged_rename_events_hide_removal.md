@@ -33,4 +33,4 @@ links, creations and deletions each, the old code lost a name in 488, and the fi
 |---|---|---|
 | Delete or rename another hard link of a file, and at once replace the file | The deletion of any old file before the publication of an output | Is missed: `deleted_hard_link_hides_replacement.sh` |
 | Delete a name, link the same inode to it, and delete it again, all at once | A temporary hard link | Is missed, by reading |
-| Link to an old file and at once rename a new one, or rename a new file twice and then delete an old one | The replacement of a file with two links | Counts as one: `ambiguous_rename_fails_directory_scan.sh` |
+| Link to an old file and at once rename a new one, or rename a new file twice and then delete an old one. Change and remove an old directory, and at once rename a new one | The replacement of a file with two links, or of that directory | Counts as one: `ambiguous_rename_fails_directory_scan.sh` |
