@@ -12,3 +12,6 @@ The [rule for a drain](drain_deadlocks_with_waiting_controller.md) has the same 
 **Cost.** Such a job loses its work, although the clone's host might return later. It still waits if its other clone hosts are up but have no room.
 
 **Test.** `test_job_starts_again_if_only_its_launching_host_can_still_run_a_clone`, which failed on the old code.
+
+**Open.** `job_waits_if_only_launching_host_has_room` shows the wait with a full disk, in 3 of 3 runs. By reading, neither the watchdog nor `SpareLastCloneHost` can see that,
+since a host's record does not state its free disk space, so a new launch would choose the same host. No fix was built.

@@ -31,3 +31,6 @@ A commit checks for a drain again after each copy (`CommitAvoidsAHostThatIsDrain
 
 **Tests.** `test_audit_fences_a_delayed_listing_before_it_deletes_a_copy`, for every kind of file, `ConfirmationLeavesAHostThatWasDrainedBeforeTheLedgerListedIt`, and both cases of `test_move_of_an_image_checks_its_target_after_the_copy` failed on the old code.
 `StalledMoveDoesNotListACopyThatAnAuditHasDeleted`, the three tests after it and `StalledFirstListingFailsOnceAnAuditHasDeletedItsCopy` force single orders, and were not run on the old code.
+
+**A lead, by a reviewer's reading.** After a restore of etcd, the audit's rewrite hides that an image's record is older than the restore (`may_have_later_use`), as a move already did. An unpinned image
+would then be deleted instead of quarantined. That needs a backup from between the end of its upload and its first pin by a name or a job, and a surplus copy. It was not reproduced.
