@@ -60,18 +60,23 @@ def test_image_outlives_every_daemon_but_no_reboot(create_pool):
     assert finish_fork(ScriptedFork(pool, 1, image_mib=IMAGE_MIB))["reused_bytes"] == 0
 
 
-def test_running_clone_gets_huge_pages_of_an_image_that_it_cannot_change(create_pool):
-    pool = create_pool(2)
-    fork = ScriptedFork(pool, 1, image_mib=IMAGE_MIB)
-    # The clone's host is also the standby, and so fetches every page.
-    wait_until(lambda: count_mapped_mib(pool, "Rss") >= 0.95 * IMAGE_MIB)
-    # Only blocks that are complete when a process starts are mapped as huge pages.
-    fork.post_command(1, "exit 9")
-    wait_until(lambda: fork.get_member(1)["attempt"] == 2)
-    wait_until(lambda: count_mapped_mib(pool, "ShmemPmdMapped") >= 0.95 * IMAGE_MIB)
+def assert_image_is_protected(pool):
     assert all("nh" in entry.splitlines()[-1].split() for entry in read_image_mappings(pool))
     assert all("sh" not in entry.splitlines()[-1].split() for entry in read_image_mappings(pool))
     for pid in list_descendants(pool.get_daemon_pid("host1")):
         targets = [str(path.readlink()) for path in Path(f"/proc/{pid}/fd").iterdir()]
         assert not any("flockfork-image" in target for target in targets)
+
+
+def test_running_clone_gets_huge_pages_of_an_image_that_it_cannot_change(create_pool):
+    pool = create_pool(2)
+    fork = ScriptedFork(pool, 1, image_mib=IMAGE_MIB)
+    # The clone's host is also the standby, and so fetches every page.
+    wait_until(lambda: count_mapped_mib(pool, "Rss") >= 0.95 * IMAGE_MIB)
+    assert_image_is_protected(pool)
+    # Only blocks that are complete when a process starts are mapped as huge pages.
+    fork.post_command(1, "exit 9")
+    wait_until(lambda: fork.get_member(1)["attempt"] == 2)
+    wait_until(lambda: count_mapped_mib(pool, "ShmemPmdMapped") >= 0.95 * IMAGE_MIB)
+    assert_image_is_protected(pool)
     finish_fork(fork)

@@ -596,6 +596,18 @@ TEST_P(CopiedMemoryTest, CollapsesDenseBlocksIntoHugePages) {
   EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
 }
 
+TEST_P(MappedMemoryTest, MapsCompleteBlocksWithZeroRuns) {
+  image_->AddZeroRun({10, 20});
+  image_->AddZeroRun({600, 300});
+  TestFork fork(host_, image_);
+  fork.AttachClone([&] { CheckPages(image_->GetAllPages()); });
+  fork.GetSession().SendPages(image_->GetAllPages());
+  EXPECT_TRUE(
+      WaitUntil([&] { return host_.GetCounters().installed_pages >= 3 * kPagesPerHugePage - 20; }));
+  fork.GetClone().Release();
+  EXPECT_EQ(fork.GetClone().WaitForExit(), 0);
+}
+
 TEST_P(CopiedMemoryTest, CollapsesAFileMappingIntoHugePages) {
   image_->GetLayout().mutable_memory_extents(0)->set_is_file_backed(true);
   TestFork fork(host_, image_);

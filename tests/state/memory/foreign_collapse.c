@@ -30,6 +30,9 @@ static void verify_discard(bool advises_huge_pages) {
 }
 
 static void verify_discards(void) {
+  static char maps[kMebibyte];
+  read_text_file("/proc/self/maps", maps, sizeof maps);
+  EXPECT(strstr(maps, "/flockfork-image") != NULL);
   verify_discard(false);
   verify_discard(true);
 }
@@ -42,7 +45,8 @@ static void* serve_collapse_requests(void* listener_fd) {
     EXPECT(read(fd, (void*)&block.iov_base, sizeof block.iov_base) == sizeof block.iov_base);
     const long pidfd = syscall(SYS_pidfd_open, peer.pid, 0);
     EXPECT(pidfd >= 0);
-    syscall(SYS_process_madvise, pidfd, &block, 1, kAdviceCollapse, 0);
+    EXPECT(syscall(SYS_process_madvise, pidfd, &block, 1, kAdviceCollapse, 0) < 0);
+    EXPECT(errno == EINVAL);
   }
   return NULL;
 }
