@@ -41,3 +41,6 @@ the cleanup process too, or one of `map` before the fork point. A step with its 
 **Cost.** With a wrapper, the last part is written twice. Such a failed job exits only after the copy.
 
 **Test.** `test_input_is_deleted_only_if_the_output_fits`, `test_failed_job_restores_the_input_that_its_wrapper_has_deleted`, and those that follow it in `tests/map/test_map_side_effects.py`.
+
+**A detached submission.** A reviewer found that it restored nothing after SIGTERM, or if the program deleted the input and then reached its fork point. It now schedules the restoration,
+and checks after the load whatever its outcome. The tests are `test_killed_submission_restores_…` and `test_submission_keeps_the_input_…`. The message says that the job has failed even if it is then accepted.

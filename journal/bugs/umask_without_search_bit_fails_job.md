@@ -9,3 +9,6 @@ Found by a tester (a model) of the clients.
 **Fix.** `map` adds the owner's permissions to its private directories. Files and the directories of `--collect-directory` keep the umask.
 
 **Test.** `test_job_works_under_a_umask_without_the_search_bit`.
+
+**Open.** A reviewer found that `umask 277` still fails the job: `umask_without_write_bit_fails_job`. An attempt gave the owner access to the control socket.
+The job then failed with "cannot write output: Permission denied", so it was undone.

@@ -306,3 +306,24 @@ def test_failed_submission_restores_the_input_that_its_wrapper_has_deleted(site)
     command = ["sh", "-c", f"rm {sample.input_path}", "{}"]
     assert site.run_map(sample, "--detach", "--", *command, check=False).returncode == 1
     assert sample.input_path.read_bytes() == content
+
+
+def test_killed_submission_restores_the_input_that_its_wrapper_has_deleted(site):
+    sample = site.create_sample()
+    content = sample.input_path.read_bytes()
+    command = ["sh", "-c", f"rm {sample.input_path}; exec sleep 600", "{}"]
+    arguments = site.format_map_arguments(sample, "--detach", "--", *command)
+    process = site.pool.start_command(*arguments)
+    wait_until(lambda: not sample.input_path.exists())
+    process.terminate()
+    wait_until(sample.input_path.exists)
+    assert sample.input_path.read_bytes() == content
+
+
+def test_submission_keeps_the_input_that_its_program_has_deleted_while_loading(site):
+    sample = site.create_sample()
+    content = sample.input_path.read_bytes()
+    script = f"import os, sys; os.remove('{sample.input_path}'); open(sys.argv[1]).read()"
+    job_id = site.submit_job(sample, "--", sys.executable, "-c", script, "{}")
+    site.run_command("wait", job_id, check=False)
+    assert sample.input_path.read_bytes() == content

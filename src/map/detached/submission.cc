@@ -177,8 +177,9 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
   FF_RETURN_IF_ERROR(AddArguments(submission, resolver, spec));
   InputGuard input_guard;
   if (options.has_own_program) input_guard.RetainPaths(ListLanePaths(options));
+  input_guard.ScheduleRestoration();
   const auto parent = submission.create_parent();
-  if (!parent.ok()) input_guard.RestoreFiles();
+  input_guard.RestoreFiles();  // An accepted job has yet to read them.
   FF_ASSIGN_OR_RETURN(prepared.parent, parent);
   const StoreOutageRetry retry(options.fork_attributes.queue_timeout_ms * 1ms);
   FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program,
