@@ -12,3 +12,6 @@ Found by a tester (a model) of the clients.
 
 **Open.** A reviewer found that `umask 277` still fails the job: `umask_without_write_bit_fails_job`. An attempt gave the owner access to the control socket.
 The job then failed with "cannot write output: Permission denied", so it was undone.
+
+**A regression.** With `--collect-directory` and a relative path, `umask 177` then aborted `map`, since an unresolved path reached `FindMount`. No such path does now, and the collection's directories get the owner's access too:
+`test_files_are_collected_under_a_umask_without_the_search_bit`.

@@ -104,8 +104,9 @@ absl::StatusOr<std::shared_ptr<JobParent>> CreateParent(const MapArguments& argu
 proto::EarlierFile DescribeEarlierFile(const std::string& path) {
   proto::EarlierFile file;
   if (path.empty() || IsUrl(path) || IsStreamOutput(path)) return file;
-  if (const auto job_path = DescribeJobPath(ResolveOutputPath(path).value_or(path));
-      job_path.ok()) {
+  const absl::StatusOr<std::filesystem::path> real_path = ResolveOutputPath(path);
+  if (!real_path.ok()) return file;
+  if (const auto job_path = DescribeJobPath(*real_path); job_path.ok()) {
     *file.mutable_path() = *job_path;
     file.set_version(ReadPathVersion(path));
   }

@@ -1,6 +1,7 @@
 """A detached job uses its submitter's files, on hosts that have their own at the same paths."""
 
 import ctypes
+import os
 import shlex
 import subprocess
 import sys
@@ -288,6 +289,23 @@ def test_job_works_under_a_umask_without_the_search_bit(site):
     arguments = site.format_map_arguments(sample, "--", site.aligner_path, "{}")
     site.run_command(*prefix, site.flockfork_path, *arguments, umask=0o177)
     assert sample.has_correct_output() and sample.output_path.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_files_are_collected_under_a_umask_without_the_search_bit(site, is_new):
+    sample = site.create_sample()
+    directory = sample.input_path.parent
+    if not is_new:
+        (directory / "collection").mkdir()
+        os.chown(directory / "collection", 4123, 4123)
+    identity = ["setpriv", "--reuid=4123", "--regid=4123", "--clear-groups"]
+    prefix = ["local", "exec", "host0", "--", "env", "-u", "FLOCKFORK_POOL", "-C", directory]
+    script = "import sys; text = open(sys.argv[1]).read(); open('copy', 'w').write(text)"
+    command = ["--collect-directory=collection", "--", "/usr/bin/python3", "-c", script, "{}"]
+    arguments = site.format_map_arguments(sample, *command)
+    site.run_command(*prefix, *identity, site.flockfork_path, *arguments, umask=0o177)
+    copies = [path.read_text() for path in sorted(directory.glob("collection/*/copy"))]
+    assert "".join(copies) == sample.input_path.read_text()
 
 
 def test_sorted_output_whose_index_can_have_no_name_is_refused(site):

@@ -15,6 +15,7 @@ namespace flockfork {
 absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& path) {
   std::error_code error;
   is_new_ = create_directories(path, error);
+  if (is_new_) GrantOwnerAccess(path);
   if (error || !is_empty(path, error)) {
     return absl::InvalidArgumentError(
         absl::StrFormat("--collect-directory %s must be a new or empty directory: %s",
@@ -25,6 +26,7 @@ absl::Status CollectionDirectory::CreateDirectory(const std::filesystem::path& p
   if (mkdir(staging_path.c_str(), ACCESSPERMS) != 0) {
     return MakeErrnoError("cannot write to --collect-directory %s", path.native());
   }
+  GrantOwnerAccess(staging_path);
   ScheduleCleanup(staging_path);
   path_ = path;
   staging_path_ = staging_path;
@@ -41,9 +43,11 @@ absl::Status CollectionDirectory::WriteFile(uint64_t task_index, const TaskFile&
       directory.filename() / std::filesystem::path(file.path).filename();
   const std::string path = directory / std::filesystem::path(file.path).filename();
   absl::ReleasableMutexLock lock(&mutex_);  // DiscardFiles must not miss a new entry.
-  if (task_directory_names_.insert(directory.filename()).second &&
-      mkdirat(staging_fd_.Get(), directory.filename().c_str(), ACCESSPERMS) != 0) {
-    return MakeErrnoError("cannot create %s", directory.native());
+  if (task_directory_names_.insert(directory.filename()).second) {
+    if (mkdirat(staging_fd_.Get(), directory.filename().c_str(), ACCESSPERMS) != 0) {
+      return MakeErrnoError("cannot create %s", directory.native());
+    }
+    GrantOwnerAccess(directory);
   }
   const UniqueFd fd(openat(staging_fd_.Get(), relative_path.c_str(),
                            O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));

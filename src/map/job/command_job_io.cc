@@ -319,8 +319,11 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
 
 // A deletion during that wait is another process's, unless the loss of the parent has ended it.
 void CommandJobIo::EndWrapperWait() {
-  if (is_wrapper_waiting_.exchange(false) && parent_->CheckProgram().ok()) {
+  if (!is_wrapper_waiting_.exchange(false)) return;
+  if (parent_->CheckProgram().ok()) {
     input_guard_.ReleaseFiles();
+  } else {
+    input_guard_.ScheduleRestoration();  // Its check also awaits a deletion in progress.
   }
 }
 
