@@ -6,14 +6,17 @@
 #include <unistd.h>
 
 #include <string>
+#include <string_view>
 
 #include "base/unique_fd.h"
 
 namespace flockfork {
 
+inline bool IsDatabaseLog(std::string_view path) { return path.ends_with("-wal"); }
+
 // Removes the suffix of a write-ahead log or of its index, if `path` has one.
 inline std::string GetDatabasePath(const std::string& path) {
-  const bool has_suffix = path.ends_with("-wal") || path.ends_with("-shm");
+  const bool has_suffix = IsDatabaseLog(path) || path.ends_with("-shm");
   return has_suffix ? path.substr(0, path.rfind('-')) : path;
 }
 

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from file_views import MIRROR, assign_boot_ids, run_view_pool
+from file_views import AS_USER, MIRROR, assign_boot_ids, run_view_pool
 from local_pool import wait_until
 
 # Prints each read's name with the label that its task finds at the path in its second argument.
@@ -138,6 +138,27 @@ except flockfork.FlockforkError as error:
         view.pool.inject_fault("host0", "restart")
         output = parent.communicate(timeout=120)[0]
     assert output == "old\n" or ("old.log" not in script and "has changed" in output)
+
+
+def test_written_fifo_and_unreadable_log_fail_no_second_fork(run_pool):
+    program = """import flockfork, os, sys, time
+def find_files(_):
+    exists = [os.path.exists(f"ref/{name}") for name in ("private.log", "fifo")]
+    open(sys.argv[1], "w").close()
+    while not os.path.exists("changed"):  # Only the second fork lists it.
+        time.sleep(0.05)
+    return exists
+print(*flockfork.map(find_files, [0], clone_count=1, timeout=60))"""
+    with run_view_pool(run_pool, 3) as view:
+        view.run_script("mkdir ref; cd ref; echo a >private.log; chmod 600 *.log; mkfifo fifo")
+        started_path = view.shared_directory / "started"
+        command = [*AS_USER, sys.executable, "-c", program, started_path]
+        parent = view.start_flockfork("run", "--", *command)
+        wait_until(started_path.exists)
+        view.run_script("echo b >>ref/private.log; echo b 1<>ref/fifo; touch ref/new changed")
+        view.pool.inject_fault("host0", "restart")
+        output, errors = parent.communicate(timeout=120)
+    assert output == "[True, True]\n", errors
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])

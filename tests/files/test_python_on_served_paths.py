@@ -83,6 +83,21 @@ print(*values)"""
     assert run_parent(view, script).stdout == "7\n"
 
 
+def test_parent_that_closes_its_database_fails_no_item(view):
+    view.run_script("mkdir data")
+    script = f"""{CREATE_DATABASE}
+connect_and_read()
+def read_value(index):
+    return index and (wait_for_parent() or connect_and_read())
+values = flockfork.imap(read_value, range(2), 1, queue_timeout=60)
+next(values)
+database.close()
+assert os.listdir("data") == ["genes.db"]
+release_items()
+print(*values)"""
+    assert run_parent(view, script).stdout == "7\n"
+
+
 @pytest.mark.parametrize("statement", ["SELECT 1", "UPDATE a SET b = 8; PRAGMA wal_checkpoint"])
 def test_database_is_a_written_file_only_after_a_write(view, statement):
     view.run_script("mkdir data")

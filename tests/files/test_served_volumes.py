@@ -543,3 +543,64 @@ with flockfork.fork(2, timeout=60) as blocker:
     blocker.close()"""
     output = view.run_flockfork("run", "--", sys.executable, "-c", script).stdout
     assert output == "True\n" or CHANGE_MESSAGE in output
+
+
+DATABASE_SETUP = """import sqlite3, time
+def write_database(is_checkpointed):
+    database = sqlite3.connect("job/rows.db")
+    database.executescript("PRAGMA journal_mode=wal; CREATE TABLE a(b); PRAGMA wal_checkpoint")
+    database.executescript("INSERT INTO a VALUES (7);" + "PRAGMA wal_checkpoint" * is_checkpointed)
+    Path("written").touch()
+    while is_checkpointed and not os.path.exists("released"):
+        time.sleep(0.02)
+    if is_checkpointed:
+        database.close()
+    os._exit(0)
+def start_writer(is_checkpointed):
+    os.fork() or write_database(is_checkpointed)
+    while not os.path.exists("written"):
+        time.sleep(0.02)
+    is_checkpointed or os.wait()
+def close_database():
+    Path("released").touch()
+    os.wait()
+    assert os.listdir("job") == ["rows.db"]
+def read_rows():
+    return str(sqlite3.connect("job/rows.db").execute("SELECT b FROM a").fetchall())
+def read_in_nested_clone(change):
+    with flockfork.fork(1, timeout=60, max_attempts=1) as nested:
+        if not nested.is_clone:
+            exec(change)
+        nested.wait_barrier()
+        if nested.is_clone:
+            nested.commit_result(read_rows().encode())
+        elif not nested.join_clones():
+            return nested.get_member(1).failure_reason
+    return nested.read_result(1).decode()
+"""
+
+
+@pytest.mark.parametrize("script", ["rm rows.db-*", "mv rows.db-wal old", ": >rows.db-wal"])
+def test_lost_database_log_hides_no_commit(view, script):
+    view.run_script("mkdir job")
+    with view.start_fork(setup=DATABASE_SETUP + "start_writer(is_checkpointed=False)") as fork:
+        view.run_script(f"cd job; {script}")
+        result = fork.evaluate("read_rows()")
+    assert result == "[(7,)]" or CHANGE_MESSAGE in str(result), result
+
+
+def test_database_log_that_sqlite_has_deleted_fails_no_clone(view):
+    view.run_script("mkdir job")
+    with view.start_fork(setup=DATABASE_SETUP + "start_writer(is_checkpointed=True)") as fork:
+        assert fork.evaluate("close_database()", member_id=0) is None
+        assert fork.evaluate("read_rows()") == "[(7,)]"
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_nested_clone_fails_only_for_a_deleted_log_with_commits(view, is_closed):
+    view.run_script("mkdir job")
+    change = "close_database()" if is_closed else "os.system('rm job/rows.db-*')"
+    with view.start_fork(setup=DATABASE_SETUP) as fork:
+        assert fork.evaluate(f"start_writer(is_checkpointed={is_closed})") is None
+        result = fork.evaluate(f"read_in_nested_clone({change!r})")
+    assert result == "[(7,)]" or (not is_closed and CHANGE_MESSAGE in result), result

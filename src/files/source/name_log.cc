@@ -67,10 +67,22 @@ void AddEntry(const std::string& name, const proto::FileAttributes& attributes,
   entry.set_type(IFTODT(attributes.mode()));
   proto::InodeVersion& version = *entry.mutable_attributes()->mutable_version();
   version.set_change_time_ns(actual.change_time_ns());
+  entry.mutable_attributes()->set_is_readable(attributes.is_readable());
   if (!S_ISDIR(attributes.mode())) return;
   version.set_device(actual.device());
   version.set_inode(actual.inode());
   if (actual.birth_time_ns() != 0) version.set_change_time_ns(actual.birth_time_ns());
+}
+
+// Whether `actual` can be the FIFO or unreadable file of `earlier` after a write, which sets both
+// timestamps. A file server may give no birth time.
+bool IsOnlyWritten(const proto::FileAnswer::Entry& earlier, const proto::FileAttributes& actual,
+                   int64_t fork_time_ns) {
+  const proto::InodeVersion& version = actual.version();
+  return earlier.type() == IFTODT(actual.mode()) && version.birth_time_ns() < fork_time_ns &&
+         version.change_time_ns() == version.modification_time_ns() &&
+         (S_ISFIFO(actual.mode()) || (S_ISREG(actual.mode()) && version.size_bytes() != 0 &&
+                                      !earlier.attributes().is_readable()));
 }
 
 }  // namespace
@@ -156,9 +168,12 @@ RemovalWatch::Names NameLog::ListNames(const proto::FileQuery& query) const {
 }
 
 RemovalWatch::NameState NameLog::GetNameState(const proto::FileQuery& query,
-                                              const std::string& name) const {
+                                              const std::string& name,
+                                              const proto::FileAttributes& attributes) const {
   const proto::FileAnswer::Entry* const entry = FindEntry(query, name);
-  if (entry == nullptr) return RemovalWatch::NameState::kNotRemoved;
+  if (entry == nullptr || IsOnlyWritten(*entry, attributes, fork_time_ns_)) {
+    return RemovalWatch::NameState::kNotRemoved;
+  }
   return entry->type() == DT_DIR ? RemovalWatch::NameState::kRemovedDirectory
                                  : RemovalWatch::NameState::kRemovedFile;
 }

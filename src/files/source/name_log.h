@@ -31,9 +31,9 @@ class NameLog {
 
   // These three concern the loaded names in the directory of `query`.
   RemovalWatch::Names ListNames(const proto::FileQuery& query) const;
-  // Returns the state of `name` if it is gone.
-  RemovalWatch::NameState GetNameState(const proto::FileQuery& query,
-                                       const std::string& name) const;
+  // Returns the state of `name` if it is gone, or has a changed file with `attributes`.
+  RemovalWatch::NameState GetNameState(const proto::FileQuery& query, const std::string& name,
+                                       const proto::FileAttributes& attributes) const;
   bool IsOtherDirectory(const proto::FileQuery& query, const std::string& name,
                         const proto::FileAttributes& attributes) const;
 

@@ -158,17 +158,25 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
 
 absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
-  const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
+  const bool is_database_log = !answer.database_directory_handle().empty();
+  const std::string handle =
+      std::exchange(is_database_log ? *answer.mutable_database_directory_handle()
+                                    : *answer.mutable_directory_handle(),
+                    {});
   if (handle.empty() || !removal_watch_.has_value()) return absl::OkStatus();
   if (answer.error_number() == EACCES) {
     return removal_watch_->HasAttributeChange(handle) ? MakeChangedFileError(query.path())
                                                       : absl::OkStatus();
   }
-  const auto get_state = [&](const std::string& name) {
-    const RemovalWatch::NameState state = name_log_.has_value()
-                                              ? name_log_->GetNameState(query, name)
-                                              : RemovalWatch::NameState::kNotRemoved;
-    return std::max(state, removal_watch_->GetNameState(handle, name));
+  const auto get_state = [&](const std::string& name, const proto::FileAttributes& attributes) {
+    const RemovalWatch::NameState logged_state =
+        name_log_.has_value() ? name_log_->GetNameState(query, name, attributes)
+                              : RemovalWatch::NameState::kNotRemoved;
+    const RemovalWatch::NameState state =
+        std::max(logged_state, removal_watch_->GetNameState(handle, name));
+    // In this order, a deletion between the two calls cannot pass for one without a close.
+    const bool is_closed = is_database_log && removal_watch_->IsClosedDatabaseLog(handle, name);
+    return is_closed ? RemovalWatch::NameState::kNotRemoved : state;
   };
   if (query.kind() == proto::FileQuery::ATTRIBUTES) return CheckLookup(query, answer, get_state);
   std::optional<RemovalWatch::Names> names = removal_watch_->ListRemovedNames(handle);
@@ -193,7 +201,7 @@ absl::Status ReaderPool::ApplyWhiteouts(const proto::FileQuery& query,
   const std::optional<RemovalWatch::Names> names = overlay_snapshot_->ListRemovedNames(
       query.expected_version().device(), RebasePath(path, mount.mount_point, mount.root),
       entry_name);
-  const auto get_state = [&](const std::string& name) {
+  const auto get_state = [&](const std::string& name, const proto::FileAttributes& /*attributes*/) {
     if (!names.has_value()) return RemovalWatch::NameState::kRemovedFile;
     const auto entry = names->find(name);
     if (entry == names->end()) return RemovalWatch::NameState::kNotRemoved;

@@ -61,7 +61,8 @@ absl::Status CheckLookup(const proto::FileQuery& query, const proto::FileAnswer&
   if ((!is_absent && !answer.attributes().has_changed()) || IsTransientFile(query.path())) {
     return absl::OkStatus();
   }
-  const NameState state = get_state(std::filesystem::path(query.path()).filename());
+  const NameState state =
+      get_state(std::filesystem::path(query.path()).filename(), answer.attributes());
   const bool has_changed =
       is_absent ? state != NameState::kNotRemoved : HidesRemoval(answer.attributes(), state);
   return has_changed ? MakeChangedFileError(query.path()) : absl::OkStatus();
@@ -82,7 +83,7 @@ absl::Status AddRemovedNames(const proto::FileQuery& query,
   }
   for (proto::FileAnswer::Entry& entry : entries) {
     if (entry.attributes().has_changed() && !IsTransientFile(entry.name()) &&
-        HidesRemoval(entry.attributes(), get_state(entry.name()))) {
+        HidesRemoval(entry.attributes(), get_state(entry.name(), entry.attributes()))) {
       entry.clear_attributes();
     }
   }

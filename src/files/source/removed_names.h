@@ -9,7 +9,9 @@
 
 namespace flockfork {
 
-using NameStateFunction = absl::FunctionRef<RemovalWatch::NameState(const std::string& name)>;
+// `attributes` are those of the file that has the name now, and empty without one.
+using NameStateFunction = absl::FunctionRef<RemovalWatch::NameState(
+    const std::string& name, const proto::FileAttributes& attributes)>;
 
 // For an ATTRIBUTES query. Fails if the name has been removed, unless its successor is a file whose
 // every use fails the attempt.

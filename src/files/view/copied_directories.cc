@@ -98,6 +98,20 @@ bool IsEmptyFile(const struct statx& status) {
   return S_ISREG(status.stx_mode) && status.stx_size == 0;
 }
 
+// Whether the write-ahead log `name` can have frames that no checkpoint has copied.
+bool HasPendingFrames(int directory_fd, const std::string& name) {
+  if (ReadEntryStatus(directory_fd, name).stx_size == 0) return false;
+  const std::string index_name = GetDatabasePath(name) + "-shm";
+  if (!S_ISREG(ReadEntryStatus(directory_fd, index_name).stx_mode)) return true;
+  const UniqueFd index(
+      openat(directory_fd, index_name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  constexpr size_t kFrameCountIndex = 4;         // SQLite's mxFrame.
+  constexpr size_t kCopiedFrameCountIndex = 24;  // SQLite's nBackfill.
+  uint32_t header[kCopiedFrameCountIndex + 1] = {};
+  return read(index.Get(), header, sizeof header) != sizeof header ||
+         header[kFrameCountIndex] != header[kCopiedFrameCountIndex];
+}
+
 }  // namespace
 
 void RegisterOverlay(int overlay_fd, int upper_fd, int lower_fd) {
@@ -158,8 +172,9 @@ void OverlaySnapshot::RecordLayer(dev_t device) {
         return IsAtOrAfter(ReadEntryStatus(directory.Get(), entry.first).stx_btime, fork_time_ns_);
       });
     }
-    for (const auto& [name, entry] : entries) {
+    for (auto& [name, entry] : entries) {
       if (entry.type == DT_DIR) paths.push_back(JoinPath(path, name));
+      entry.has_commits = IsDatabaseLog(name) && HasPendingFrames(directory.Get(), name);
     }
     entries_by_directory_[{device, path}] = std::move(entries);
   }
@@ -194,7 +209,8 @@ std::optional<OverlaySnapshot::Names> OverlaySnapshot::ListRemovedNames(
       // The last reader of a database deletes its -shm and -wal files.
       const std::string database_name = GetDatabasePath(tested_name);
       if (!is_same && earlier->second.type != DT_CHR &&
-          (database_name == tested_name || !IsSqliteDatabase(directory.Get(), database_name))) {
+          (database_name == tested_name || earlier->second.has_commits ||
+           !IsSqliteDatabase(directory.Get(), database_name))) {
         names.emplace(tested_name, earlier->second.type == DT_DIR);
       }
       continue;

@@ -39,7 +39,8 @@ class OverlaySnapshot {
  private:
   struct Entry {
     uint64_t inode = 0;
-    uint8_t type = 0;  // DT_CHR for a whiteout.
+    uint8_t type = 0;          // DT_CHR for a whiteout.
+    bool has_commits = false;  // Of a write-ahead log, which its database lacks.
   };
   using Entries = absl::flat_hash_map<std::string, Entry>;
 
