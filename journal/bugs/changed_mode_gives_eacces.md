@@ -28,7 +28,9 @@ A reviewer (a model) showed that a program without its permission to execute mad
 | Execute | A file that starts with `#!`, is ELF or has no extension, and has not been written since |
 | Write | Its own file that has not been written since |
 
-Another reviewer (a model) showed it for a file that a new one replaces. So the lookup of a replaced name fails too if it is now unreadable, a FIFO, or a program without an extension and without a bit to execute.
+Another reviewer (a model) showed it for a file that a new one replaces. So the lookup of a replaced name fails too if it is now unreadable, a FIFO, or a program without an extension that the parent may not execute.
+The replaced file's mode is gone with it, so this also fails for a file that never had the permission (`replaced_private_file_fails_directory_scan.sh`). That regression stays, because the wrong answer was worse.
+A successor with an extension is still denied (`replaced_script_with_extension_is_denied.sh`): covering it would fail `ls -l` after each editor's save of a script with mode 0644.
 
 **Test.** `test_file_that_has_lost_a_permission_is_not_denied`, and the cases with `chmod 700` and `touch` of the first two tests above, seen to fail on the old code. `test_renames_links_and_modes_of_data_files_fail_no_long_listing` covers ordinary work.
 

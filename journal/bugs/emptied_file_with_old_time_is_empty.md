@@ -12,4 +12,5 @@ Found by a reviewer (a model).
 
 **Cost.** A `chmod` or `chown` of an old, empty file fails its lookup too.
 
-**Open** without the watch: on a file server, and for a clone's own file in a nested fork.
+**Open** without the watch: on a file server, and for a clone's own file in a nested fork. Also if only the modification time is set (`emptied_file_with_only_old_modification_time_is_empty.sh`),
+which the kernel reports as `FAN_MODIFY`. Not tried: watching for that costs an event for each write on the host, and the timestamps alone are those of a renamed empty file.

@@ -368,6 +368,7 @@ def test_deleted_link_among_links_with_its_extension_is_not_skipped(view):
         ("chmod 0 input.fq; echo >>input.fq", "os.access('job/input.fq', os.R_OK)"),
         ("chmod -w input.fq", "os.access('job/input.fq', os.W_OK)"),
         ("cat tool.sh >next; mv next tool", "os.access('job/tool', os.X_OK)"),
+        ("install -m 744 tool.sh next; mv next tool", "os.access('job/tool', os.X_OK)"),
         ("install -m 600 tool next; mv next input.fq", "os.access('job/input.fq', os.R_OK)"),
     ],
 )

@@ -108,6 +108,10 @@ bool IsEmptiedInEnclosingView(int directory_fd, const char* name,
   return !file.IsValid() && errno == ESTALE;
 }
 
+bool IsAccessDenied(int directory_fd, const char* name, int permission) {
+  return faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 && errno == EACCES;
+}
+
 bool HasProgramHeader(int directory_fd, const char* name) {
   const UniqueFd file(
       openat(directory_fd, name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
@@ -205,7 +209,7 @@ bool FileDescriber::MayHaveLostAccess(int directory_fd, const char* name, int pe
   const proto::InodeVersion version = GetInodeVersion(status);
   return IsAfterFork(version.change_time_ns()) && !IsAfterFork(version.birth_time_ns()) &&
          version.change_time_ns() != version.modification_time_ns() &&
-         faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 && errno == EACCES;
+         IsAccessDenied(directory_fd, name, permission);
 }
 
 // A checkpoint, which moves commits out of the log, changes the database itself.
@@ -340,8 +344,7 @@ bool FileDescriber::HasRenamedPredecessor(int directory_fd, const struct statx& 
 bool FileDescriber::LacksUsualPermission(int directory_fd, const char* name,
                                          const proto::FileAttributes& attributes) const {
   const auto is_denied = [&](int permission) {
-    return faccessat(directory_fd, name, permission, kNameFlags | AT_EACCESS) != 0 &&
-           errno == EACCES;
+    return IsAccessDenied(directory_fd, name, permission);
   };
   const proto::InodeVersion& version = attributes.version();
   if (is_denied(R_OK)) return true;
@@ -372,8 +375,8 @@ void FileDescriber::DescribeChange(int directory_fd, const char* name,
       return;
     const bool is_suspect =
         IsAfterFork(version.birth_time_ns())
-            ? (attributes.mode() & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0 &&
-                  !absl::StrContains(name, '.') && HasProgramHeader(directory_fd, name)
+            ? !absl::StrContains(name, '.') && IsAccessDenied(directory_fd, name, X_OK) &&
+                  HasProgramHeader(directory_fd, name)
             : version.size_bytes() == 0 || LacksUsualPermission(directory_fd, name, attributes);
     if (is_suspect) attributes.set_handle(GetFileHandle(file.Get()));
     return;
