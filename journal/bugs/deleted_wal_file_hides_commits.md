@@ -15,3 +15,5 @@ No watch covers a nested fork. Its snapshot of the upper layer records whether t
 or that SQLite deletes while a forked child has its descriptor, since only the last close is reported.
 
 **Open** (`closed_wal_file_hides_commits.sh`) if the deleting thread has itself closed the log. The events are then those of SQLite's own deletion, and the file's size is gone with it.
+
+**Also seen, and open.** A Python parent updated and checkpointed a database, called `imap`, and closed the database after the first item. A later item then failed on the `-wal` file, with and without this fix.
