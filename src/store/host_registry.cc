@@ -33,7 +33,14 @@ absl::StatusOr<std::unique_ptr<HostRegistry>> HostRegistry::Register(
     EtcdClient& etcd, proto::HostRecord record, TimePoint deadline,
     std::function<void()> on_displacement, std::function<bool()> is_disk_stalled) {
   // A full etcd grants no lease, and a pool without leases has no janitor to free the space.
-  StoreQuota(etcd).ReclaimSpace(std::min(deadline, Clock::now() + kLeaseTtl)).IgnoreError();
+  const auto reclaim_space = [&] {
+    StoreQuota(etcd).ReclaimSpace(std::min(deadline, Clock::now() + kLeaseTtl)).IgnoreError();
+  };
+  reclaim_space();
+  // Only a refused write raises etcd's alarm, and that can be one of those below.
+  const std::jthread reclaim_thread([&](const std::stop_token& stop_token) {
+    while (SleepUnlessStopped(kLeaseTtl / 2, stop_token)) reclaim_space();
+  });
   FF_RETURN_IF_ERROR(HostCatalog(etcd).CheckFormatVersion(deadline));
   std::unique_ptr<HostRegistry> registry(new HostRegistry(etcd, std::move(record)));
   registry->on_displacement_ = std::move(on_displacement);

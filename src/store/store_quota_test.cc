@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "etcd_member/etcd_quota.h"
+#include "proto/etcd.grpc.pb.h"
 #include "store/fork_catalog.h"
 #include "store/fork_store.h"
 #include "store/host_registry.h"
@@ -79,6 +80,34 @@ TEST_F(StoreQuotaTest, ForksAreRefusedAboveHalfTheQuotaUntilARemoval) {
 
 TEST_F(StoreQuotaTest, HostRegistersAfterHistoryHasFilledTheDatabase) {
   FillDatabase(/*key_count=*/1);
+  EXPECT_OK(RegisterHost());
+}
+
+TEST_F(StoreQuotaTest, HostRegistersIfItsOwnWriteRaisesTheAlarm) {
+  const auto clear_alarms = [this] {
+    etcd::Maintenance::Stub stub(etcd_.GetChannels().CreateEtcdChannel(etcd_.GetEndpoints()[0]));
+    grpc::ClientContext list_context;
+    etcd::AlarmResponse listing;
+    ASSERT_TRUE(stub.Alarm(&list_context, {}, &listing).ok());
+    for (const etcd::AlarmResponse::Alarm& alarm : listing.alarms()) {
+      etcd::AlarmRequest request;
+      request.set_action(etcd::AlarmRequest::DEACTIVATE);
+      request.set_member_id(alarm.member_id());
+      request.set_type(etcd::AlarmRequest::NO_SPACE);
+      grpc::ClientContext context;
+      etcd::AlarmResponse response;
+      ASSERT_TRUE(stub.Alarm(&context, request, &response).ok());
+    }
+  };
+  // Ends with a database that has no room even for an empty value.
+  for (const size_t value_bytes : {kValueBytes, kValueBytes / 64, int64_t{0}}) {
+    absl::Status status;
+    while (!absl::StrContains(status.message(), "space exceeded")) {
+      const etcd::Operation put = MakePut("key", std::string(value_bytes, 'x'));
+      status = RunOperations(client_, {put}, Clock::now() + 1s).status();
+    }
+    clear_alarms();
+  }
   EXPECT_OK(RegisterHost());
 }
 
