@@ -1,19 +1,24 @@
-# A deleted write-ahead log hid its commits
+# A deleted write-ahead log hides its commits
 
-Found by a reviewer (a model).
+Found by a reviewer (a model). It is fixed for nested forks, and otherwise open: `deleted_wal_file_hides_commits.sh`.
 
-**Symptom.** A served SQLite database had commits in its `-wal` file, which was deleted by hand after the fork. A clone read the database without them, and committed. A rename or a truncation of the log did the same.
+**Symptom.** A served SQLite database has commits in its `-wal` file, which is deleted by hand after the fork. A clone reads the database without them, and commits. A rename or a truncation of the log does the same.
 
-**Cause.** An absent or empty `-wal` file of an unchanged database counted as disposable, because the last reader deletes an empty one.
+**Cause.** An absent or empty `-wal` file of an unchanged database counts as disposable, because the last reader deletes an empty one.
 
-**Fix.** SQLite closes the log and then deletes it, in one thread, and `rm` does not open it. So the watch for deletions also gets `FAN_CLOSE_WRITE`, and any other removal of a log of the fork instant fails its lookup. So does an old, empty log with a new modification time.
-No watch covers a nested fork. Its snapshot of the upper layer records whether the log has frames that no checkpoint has copied, from the `-shm` file.
+**Fix for nested forks.** The snapshot of the upper layer records whether the log has frames that no checkpoint has copied, from the `-shm` file.
+`test_nested_clone_fails_only_for_a_deleted_log_with_commits` fails on the old code (seen).
 
-**Test.** `test_lost_database_log_hides_no_commit` and `test_nested_clone_fails_only_for_a_deleted_log_with_commits`, seen to fail on the old code. `test_database_log_that_sqlite_has_deleted_fails_no_clone` and `test_parent_that_closes_its_database_fails_no_item` cover ordinary work.
+**An attempt, undone (e54f5a29).** SQLite closes the log and then deletes it, in one thread, and `rm` does not open it. So the watch for deletions also got `FAN_CLOSE_WRITE`, and any other removal failed the lookup.
+That fixed the script, but a reviewer found two regressions:
 
-**Cost.** While a watch exists, each close of a file that is open for writing is an event on that host. Its cost is not measured. The lookup also fails for a log without commits that is deleted by hand, that `wal_checkpoint(TRUNCATE)` has emptied,
-or that SQLite deletes while a forked child has its descriptor, since only the last close is reported.
+| Load | Effect |
+|---|---|
+| Four unrelated processes rewrite small files on tmpfs while a fork exists | Another `ff_fork` on that host times out, and each write takes 45 instead of 5 µs |
+| A program only reads a database, starts a `multiprocessing.Pool`, and closes the database after the fork | The clone fails, since only the last close is reported |
 
-**Open** (`closed_wal_file_hides_commits.sh`) if the deleting thread has itself closed the log. The events are then those of SQLite's own deletion, and the file's size is gone with it.
+Both need only plain use, while the bug needs a deletion that also destroys those commits for every other reader.
 
-**Also seen, and open.** A Python parent updated and checkpointed a database, called `imap`, and closed the database after the first item. A later item then failed on the `-wal` file, with and without this fix.
+**Left to try.** Recording the size of each `-wal` file that the parent has open at the fork would cover that parent's own databases.
+
+**Also seen, and open.** A Python parent updated and checkpointed a database, called `imap`, and closed the database after the first item. A later item then failed on the `-wal` file.

@@ -44,6 +44,7 @@ the cleanup process too, or one of `map` before the fork point. A step with its 
 
 **A detached submission.** A reviewer found that it restored nothing after SIGTERM, or if the program deleted the input and then reached its fork point. It now schedules the restoration,
 and checks after the load whatever its outcome. The tests are `test_killed_submission_restores_…` and `test_submission_keeps_the_input_…`. The message says that the job has failed even if it is then accepted.
+The first version also copied an input that the user had replaced during the load, as a further reviewer found: `test_submission_copies_no_input_that_is_replaced_while_loading`.
 
 **Slow deletions.** The shortcut through the descriptor's link missed an `unlink` that a file server had not yet answered. After the loss of the parent process, the full check now runs. Only the
 reviewer's script, with a slow FUSE server, tests that. Before the fork point the shortcut stays, and so does that loss, which has no test: without it, a hung input mount keeps SIGTERM from ending any job that is loading.

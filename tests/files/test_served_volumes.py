@@ -581,15 +581,6 @@ def read_in_nested_clone(change):
 """
 
 
-@pytest.mark.parametrize("script", ["rm rows.db-*", "mv rows.db-wal old", ": >rows.db-wal"])
-def test_lost_database_log_hides_no_commit(view, script):
-    view.run_script("mkdir job")
-    with view.start_fork(setup=DATABASE_SETUP + "start_writer(is_checkpointed=False)") as fork:
-        view.run_script(f"cd job; {script}")
-        result = fork.evaluate("read_rows()")
-    assert result == "[(7,)]" or CHANGE_MESSAGE in str(result), result
-
-
 def test_database_log_that_sqlite_has_deleted_fails_no_clone(view):
     view.run_script("mkdir job")
     with view.start_fork(setup=DATABASE_SETUP + "start_writer(is_checkpointed=True)") as fork:

@@ -345,3 +345,12 @@ def test_submission_keeps_the_input_that_its_program_has_deleted_while_loading(s
     job_id = site.submit_job(sample, "--", sys.executable, "-c", script, "{}")
     site.run_command("wait", job_id, check=False)
     assert sample.input_path.read_bytes() == content
+
+
+def test_submission_copies_no_input_that_is_replaced_while_loading(site):
+    sample = site.create_sample()
+    script = f"cp {sample.input_path} new; mv new {sample.input_path}; exec {site.aligner_path} $0"
+    script = f"cd {sample.input_path.parent}; {script}"
+    job_id = site.submit_job(sample, "--", "sh", "-c", script, "{}")
+    site.run_command("wait", job_id)
+    assert not list(sample.input_path.parent.glob("*.stale*"))

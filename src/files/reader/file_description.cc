@@ -226,10 +226,8 @@ bool FileDescriber::IsDisposableDatabaseFile(int directory_fd, const std::string
       IsAfterFork(GetNanoseconds(database.stx_ctime))) {
     return false;
   }
-  if (!has_file || !IsDatabaseLog(name)) return true;
-  const proto::InodeVersion log = GetInodeVersion(status);
-  const bool is_emptied = log.birth_time_ns() != 0 && IsAfterFork(log.modification_time_ns());
-  return IsAfterFork(log.birth_time_ns()) || (log.size_bytes() == 0 && !is_emptied);
+  return !has_file || name.ends_with("-shm") || status.stx_size == 0 ||
+         IsAfterFork(GetInodeVersion(status).birth_time_ns());
 }
 
 std::string FileDescriber::GetChangedDirectoryHandle(int directory_fd) const {

@@ -10,7 +10,6 @@
 #include "base/file_io.h"
 #include "checkpoint/files/file_writers.h"
 #include "files/file_lookup.h"
-#include "files/sqlite_files.h"
 #include "process/directory_entries.h"
 #include "process/kernel_time.h"
 #include "process/mounts.h"
@@ -159,9 +158,6 @@ absl::Status FileReader::ReadAttributes(const proto::FileQuery& query,
   if (describer_.IsDisposableDatabaseFile(directory.Get(),
                                           std::filesystem::path(query.path()).filename())) {
     answer.set_error_number(ENOENT);
-    if (IsDatabaseLog(query.path())) {
-      answer.set_database_directory_handle(describer_.GetChangedDirectoryHandle(directory.Get()));
-    }
     return absl::OkStatus();
   }
   if (!DescribeEntry(directory.Get(), query.path(), *answer.mutable_attributes())) {

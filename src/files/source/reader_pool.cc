@@ -158,11 +158,7 @@ absl::Status ReaderPool::CheckMount(const proto::FileQuery& query) const {
 
 absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
                                            proto::FileAnswer& answer) const {
-  const bool is_database_log = !answer.database_directory_handle().empty();
-  const std::string handle =
-      std::exchange(is_database_log ? *answer.mutable_database_directory_handle()
-                                    : *answer.mutable_directory_handle(),
-                    {});
+  const std::string handle = std::exchange(*answer.mutable_directory_handle(), {});
   if (handle.empty() || !removal_watch_.has_value()) return absl::OkStatus();
   if (answer.error_number() == EACCES) {
     return removal_watch_->HasAttributeChange(handle) ? MakeChangedFileError(query.path())
@@ -172,11 +168,7 @@ absl::Status ReaderPool::ApplyRemovalWatch(const proto::FileQuery& query,
     const RemovalWatch::NameState logged_state =
         name_log_.has_value() ? name_log_->GetNameState(query, name, attributes)
                               : RemovalWatch::NameState::kNotRemoved;
-    const RemovalWatch::NameState state =
-        std::max(logged_state, removal_watch_->GetNameState(handle, name));
-    // In this order, a deletion between the two calls cannot pass for one without a close.
-    const bool is_closed = is_database_log && removal_watch_->IsClosedDatabaseLog(handle, name);
-    return is_closed ? RemovalWatch::NameState::kNotRemoved : state;
+    return std::max(logged_state, removal_watch_->GetNameState(handle, name));
   };
   if (query.kind() == proto::FileQuery::ATTRIBUTES) return CheckLookup(query, answer, get_state);
   std::optional<RemovalWatch::Names> names = removal_watch_->ListRemovedNames(handle);

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "files/sqlite_files.h"
-
 namespace flockfork {
 namespace {
 
@@ -18,8 +16,7 @@ constexpr size_t kSmallNameCount = 16;
 
 }  // namespace
 
-const uint64_t RemovalLog::kEventMask =
-    kEntryMask | FAN_ATTRIB | FAN_MOVE_SELF | FAN_DELETE_SELF | FAN_CLOSE_WRITE;
+const uint64_t RemovalLog::kEventMask = kEntryMask | FAN_ATTRIB | FAN_MOVE_SELF | FAN_DELETE_SELF;
 
 uint64_t RemovalLog::AddWatch() { return *starts_.insert(sequence_ + 1); }
 
@@ -29,7 +26,6 @@ void RemovalLog::RemoveWatch(uint64_t start) {
     arrival_sequences_.clear();
     birth_sequences_ = {};
     renames_by_tid_.clear();
-    closed_logs_.clear();
   } else if (*starts_.begin() <= start) {
     return;  // The oldest watch needs most removals.
   }
@@ -81,7 +77,7 @@ void RemovalLog::RecordRemoval(const Change& change, size_t inode_hash, uint64_t
   const Removal removal{
       std::max(GetBirthSequence(inode_hash),
                arrival != arrival_sequences_.end() ? arrival->second : uint64_t{0}),
-      sequence, change.is_directory, change.follows_close};
+      sequence, change.is_directory};
   if (!IsNeeded(removal)) return;
   const auto directory = removals_by_handle_.find(change.directory_handle);
   const bool is_small =
@@ -172,14 +168,8 @@ void RemovalLog::RecordEvent(const FanotifyGroup::Event& event) {
     return RecordInodeEvent(event, rename.empty() ? nullptr : &rename.mapped());
   }
   if ((event.mask & FAN_RENAME) != 0) return RecordRename(event);
-  Change change{event.handle, std::string(event.name), (event.mask & FAN_ONDIR) != 0};
+  const Change change{event.handle, std::string(event.name), (event.mask & FAN_ONDIR) != 0};
   const size_t inode_hash = absl::HashOf(event.target_handle);
-  if (IsDatabaseLog(event.name)) {
-    const size_t close_hash = absl::HashOf(event.pid, inode_hash);
-    if (closed_logs_.size() >= limits_.max_inode_count) closed_logs_.clear();
-    if ((event.mask & FAN_CLOSE_WRITE) != 0) closed_logs_.insert(close_hash);
-    change.follows_close = (event.mask & FAN_DELETE) != 0 && closed_logs_.erase(close_hash) != 0;
-  }
   const bool is_creation = (event.mask & FAN_CREATE) != 0;
   // A link reports FAN_ATTRIB before FAN_CREATE.
   if (is_creation && !AddInode(inode_hash, sequence_)) {
@@ -212,28 +202,14 @@ std::optional<RemovalLog::Names> RemovalLog::ListRemovedNames(
   return names;
 }
 
-const RemovalLog::Removal* RemovalLog::FindRemoval(uint64_t start,
-                                                   const std::string& directory_handle,
-                                                   const std::string& name) const {
+RemovalLog::NameState RemovalLog::GetNameState(uint64_t start, const std::string& directory_handle,
+                                               const std::string& name) const {
   const auto directory = removals_by_handle_.find(directory_handle);
   if (directory != removals_by_handle_.end() && directory->second.contains(name)) {
     for (const Removal& removal : directory->second.at(name)) {
-      if (removal.IsFirstEventSince(start)) return &removal;
+      if (!removal.IsFirstEventSince(start)) continue;
+      return removal.is_directory ? NameState::kRemovedDirectory : NameState::kRemovedFile;
     }
-  }
-  return nullptr;
-}
-
-bool RemovalLog::IsClosedDatabaseLog(uint64_t start, const std::string& directory_handle,
-                                     const std::string& name) const {
-  const Removal* const removal = FindRemoval(start, directory_handle, name);
-  return removal != nullptr && removal->follows_close;
-}
-
-RemovalLog::NameState RemovalLog::GetNameState(uint64_t start, const std::string& directory_handle,
-                                               const std::string& name) const {
-  if (const Removal* const removal = FindRemoval(start, directory_handle, name)) {
-    return removal->is_directory ? NameState::kRemovedDirectory : NameState::kRemovedFile;
   }
   return IsIncomplete(start, directory_handle) ? NameState::kRemovedFile : NameState::kNotRemoved;
 }

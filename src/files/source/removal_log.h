@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <optional>
@@ -25,7 +24,7 @@ class RemovalLog {
   };
   struct Limits {
     size_t max_changed_name_count = 1'800'000;  // Of 17 bytes each, in a table of 2^21 - 1.
-    size_t max_inode_count = 200'000;           // In each of four tables of 2^18 - 1.
+    size_t max_inode_count = 200'000;           // In each of three tables of 2^18 - 1.
     size_t max_removal_bytes = size_t{32} << 20;
   };
   using Names = absl::flat_hash_map<std::string, bool>;  // Each with whether it was a directory.
@@ -46,10 +45,6 @@ class RemovalLog {
   std::optional<Names> ListRemovedNames(uint64_t start, const std::string& directory_handle) const;
   NameState GetNameState(uint64_t start, const std::string& directory_handle,
                          const std::string& name) const;
-  // Whether `name` is a write-ahead log of `start` that a thread has deleted after closing it, as
-  // SQLite does once the database has all commits.
-  bool IsClosedDatabaseLog(uint64_t start, const std::string& directory_handle,
-                           const std::string& name) const;
   // Whether a call such as chmod(2) or utimes(2) can have changed a file that is older than
   // `start`.
   bool HasAttributeChange(uint64_t start, const std::string& file_handle) const;
@@ -60,7 +55,6 @@ class RemovalLog {
     uint64_t previous_sequence = 0;
     uint64_t sequence = 0;
     bool is_directory = false;
-    bool follows_close = false;
 
     bool IsFirstEventSince(uint64_t start) const {
       return previous_sequence < start && start <= sequence;
@@ -70,7 +64,6 @@ class RemovalLog {
     std::string directory_handle;
     std::string name;
     bool is_directory = false;
-    bool follows_close = false;  // For a deletion, as in IsClosedDatabaseLog.
   };
   struct Rename {
     Change destination;
@@ -80,9 +73,6 @@ class RemovalLog {
   using RemovalsByName = absl::flat_hash_map<std::string, std::vector<Removal>>;
 
   bool IsNeeded(const Removal& removal) const;
-  // Returns null if no removal of the name is stored for the watch `start`.
-  const Removal* FindRemoval(uint64_t start, const std::string& directory_handle,
-                             const std::string& name) const;
   bool IsIncomplete(uint64_t start, const std::string& directory_handle) const;
   // Returns 0 for an inode that is older than all watches, or has been forgotten.
   uint64_t GetBirthSequence(size_t inode_hash) const;
@@ -105,8 +95,6 @@ class RemovalLog {
   std::array<absl::flat_hash_map<size_t, uint64_t>, 2> birth_sequences_;
   absl::flat_hash_map<size_t, uint64_t> attribute_sequences_;  // By inode hash.
   uint64_t lost_attribute_sequence_ = 0;
-  // By the hash of a thread and a write-ahead log that it has closed after an open for writing.
-  absl::flat_hash_set<size_t> closed_logs_;
   absl::flat_hash_map<pid_t, Rename> renames_by_tid_;  // Each thread's last event, if a rename.
   // By thread and by whether they are directories: the birth sequences and hashes of the inodes
   // whose FAN_ATTRIB in this batch can include that of a later replacement. These are the files

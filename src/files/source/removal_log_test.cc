@@ -40,19 +40,6 @@ TEST(RemovalLogTest, HardLinkMakesOnlyTheRenamesOfItsBatchReplacements) {
   EXPECT_EQ(log.ListRemovedNames(start, "job"), (Names{{"input", false}}));
 }
 
-TEST(RemovalLogTest, DatabaseLogIsClosedOnlyByTheThreadThatDeletesIt) {
-  RemovalLog log({});
-  const uint64_t start = log.AddWatch();
-  log.RecordEvent({FAN_CLOSE_WRITE | FAN_DELETE, "job", "merged-wal", 1, "merged"});
-  log.RecordEvent({FAN_CLOSE_WRITE, "job", "same-wal", 1, "same"});
-  log.RecordEvent({FAN_CLOSE_WRITE, "job", "other-wal", 1, "other"});
-  log.RecordEvent({FAN_DELETE, "job", "same-wal", 1, "same"});
-  log.RecordEvent({FAN_DELETE, "job", "other-wal", 2, "other"});
-  EXPECT_TRUE(log.IsClosedDatabaseLog(start, "job", "merged-wal"));
-  EXPECT_TRUE(log.IsClosedDatabaseLog(start, "job", "same-wal"));
-  EXPECT_FALSE(log.IsClosedDatabaseLog(start, "job", "other-wal"));
-}
-
 TEST(RemovalLogTest, AttributeChangesOfEndedWatchesUseNoRoom) {
   RemovalLog log({.max_inode_count = 1});
   const uint64_t first = log.AddWatch();

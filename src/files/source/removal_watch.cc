@@ -52,14 +52,6 @@ RemovalWatch::NameState RemovalWatch::GetNameState(const std::string& directory_
   return group.log.GetNameState(start_, directory_handle, name);
 }
 
-bool RemovalWatch::IsClosedDatabaseLog(const std::string& directory_handle,
-                                       const std::string& name) const {
-  Group& group = Group::GetInstance();
-  const absl::MutexLock lock(&group.events.mutex);
-  group.events.ReadEvents();
-  return group.log.IsClosedDatabaseLog(start_, directory_handle, name);
-}
-
 bool RemovalWatch::HasAttributeChange(const std::string& file_handle) const {
   Group& group = Group::GetInstance();
   const absl::MutexLock lock(&group.events.mutex);

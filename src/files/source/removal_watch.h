@@ -23,7 +23,6 @@ class RemovalWatch {
   // As in RemovalLog. `directory_handle` is a result of GetFileHandle.
   std::optional<Names> ListRemovedNames(const std::string& directory_handle) const;
   NameState GetNameState(const std::string& directory_handle, const std::string& name) const;
-  bool IsClosedDatabaseLog(const std::string& directory_handle, const std::string& name) const;
   bool HasAttributeChange(const std::string& file_handle) const;
 
  private:

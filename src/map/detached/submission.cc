@@ -176,10 +176,16 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
                            submission.guest_socket_path, spec);
   FF_RETURN_IF_ERROR(AddArguments(submission, resolver, spec));
   InputGuard input_guard;
-  if (options.has_own_program) input_guard.RetainPaths(ListLanePaths(options));
+  const std::vector<std::string> lane_paths = ListLanePaths(options);
+  if (options.has_own_program) input_guard.RetainPaths(lane_paths);
   input_guard.ScheduleRestoration();
   const auto parent = submission.create_parent();
-  input_guard.RestoreFiles();  // An accepted job has yet to read them.
+  const auto is_present = [](const std::string& path) {
+    return IsUrl(path) || access(path.c_str(), F_OK) == 0;
+  };
+  // An accepted job has yet to read its input, and reads a replacement.
+  if (parent.ok() && std::ranges::all_of(lane_paths, is_present)) input_guard.ReleaseFiles();
+  input_guard.RestoreFiles();
   FF_ASSIGN_OR_RETURN(prepared.parent, parent);
   const StoreOutageRetry retry(options.fork_attributes.queue_timeout_ms * 1ms);
   FF_ASSIGN_OR_RETURN(const proto::ProgramDescription program,
