@@ -55,3 +55,6 @@ These remain as weak as they were. None excuses a wrong byte, result or output, 
 - The suite's episodes and its cohort are small, and have one seed and a tolerance of 2 s. The suite is at its time limit, and the full check needs an idle machine.
 - The local pool's `reboot` loses no unsynchronized write, which would need a block device that drops them.
 - A write by another NFS client, the stale etcd read beyond its fake, and the races of 2229c2e and 7193b20 have no forcing test.
+
+`test_write_to_a_shared_mount_of_an_unknown_type_fails_the_clone` had two races with the clone's reply, one after the accepted commit and one after the refused one. It failed once in each.
+It now reads the result, the count of successful clones and the failure's reason from the parent.

@@ -139,6 +139,7 @@ void NameLog::AppendAnswer(const proto::FileQuery& query, const proto::FileAnswe
     } else if (!has_directory_changed) {
       proto::FileAttributes attributes;
       attributes.set_mode(DTTOIF(entry.type()));
+      attributes.set_is_readable(true);  // If it is not, a later write fails the attempt.
       attributes.mutable_version()->set_change_time_ns(query.expected_version().change_time_ns());
       AddEntry(entry.name(), attributes, record);
     }
