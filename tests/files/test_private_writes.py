@@ -106,7 +106,8 @@ def test_write_to_a_shared_mount_of_an_unknown_type_fails_the_clone(run_pool, en
             assert fork.evaluate("cluster.read_result(1).decode()", member_id=0) == "done"
         with view.start_fork(attempts=2) as fork:
             assert fork.evaluate("os.system('mkdir ../work/new; touch ../work/new/part')") == 0
-            fork.evaluate(ending)  # The error of a refused commit can precede the kill.
+            # The error of a refused commit can precede the kill.
+            assert fork.evaluate(ending) is not None
             assert fork.evaluate("cluster.join_clones()", member_id=0) == 0
             reason = fork.evaluate("cluster.get_member(1).failure_reason", member_id=0)
             assert f"{view.shared_directory}/new/part, which would not arrive" in reason
