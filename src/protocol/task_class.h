@@ -5,7 +5,7 @@
 namespace flockfork {
 
 // The run times of tasks are compared only within one kind.
-enum class TaskKind : uint8_t { kGeneric, kAlign, kScan, kPartition, kMerge, kWrite };
+enum class TaskKind : uint8_t { kGeneric, kAlign, kScan, kPartition, kMerge, kWrite, kDecision };
 
 // What the scheduler knows about a task, besides its size.
 struct TaskClass {
