@@ -166,9 +166,15 @@ inline constexpr uint32_t kRetainImage = 1024;
 // Captures and retains the image, and launches nothing. The exchange ends with the reply of step 3,
 // and the fork_id of step 1 is the ID of the capture.
 inline constexpr uint32_t kCaptureOnly = 2048;
+// Not in flockfork.h, like the next two. The clones of this elastic fork only run the tasks of a
+// standalone queue, so the pool may suspend them. See docs/queue.md.
+inline constexpr uint32_t kPreemptible = 1U << 16;
+inline constexpr uint32_t kLowPriority = 1U << 17;
+inline constexpr uint32_t kHighPriority = 1U << 18;
 inline constexpr uint32_t kAllForkFlags = kStdoutIsResult | kNoStandby | kDetachDescriptors |
                                           kElastic | kCallingThread | kIgnoreDrain | kFileTime |
-                                          kInitialCloneCount | kRetainImage | kCaptureOnly;
+                                          kInitialCloneCount | kRetainImage | kCaptureOnly |
+                                          kPreemptible | kLowPriority | kHighPriority;
 
 // Zero fields select the defaults of ff_fork_options and ff_fork_attributes.
 struct ForkArguments {

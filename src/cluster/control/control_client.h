@@ -16,15 +16,15 @@
 
 namespace flockfork {
 
-inline constexpr uint32_t kControlProtocolVersion = 7;
+inline constexpr uint32_t kControlProtocolVersion = 8;
 
 // Makes the calls of one fork. Callbacks run inside Poll and Drain. Only InterruptPoll is
 // thread-safe.
 class ControlClient {
  public:
   using Stub = proto::Control::Stub;
-  template <typename Request, typename Reply>
-  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (Stub::*)(
+  template <typename Request, typename Reply, typename ServiceStub = Stub>
+  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (ServiceStub::*)(
       grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
   template <typename Reply>
   using Callback = std::function<void(const absl::Status&, const std::type_identity_t<Reply>&)>;
@@ -42,15 +42,15 @@ class ControlClient {
   using CallId = uint64_t;
 
   // Sets the header of `request` and starts the call. `request` can be reused at once.
-  template <typename Request, typename Reply>
-  CallId StartCall(const proto::HostReference& host, Method<Request, Reply> method,
+  template <typename Request, typename Reply, typename ServiceStub>
+  CallId StartCall(const proto::HostReference& host, Method<Request, Reply, ServiceStub> method,
                    Request& request, TimePoint deadline,
                    std::type_identity_t<Callback<Reply>> on_finish) {
     *request.mutable_header() = MakeHeader(host);
     auto call = std::make_unique<TypedCall<Reply>>();
     call->on_finish = std::move(on_finish);
     SetDeadline(call->context, deadline);
-    Stub stub(channels_.GetChannel(host));
+    ServiceStub stub(channels_.GetChannel(host));
     call->reader = (stub.*method)(&call->context, request, &queue_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call.get()));
     return AddCall(std::move(call));
