@@ -21,10 +21,10 @@ test_packages=(
   libopenblas0-pthread python3-ipykernel python3-jupyter-client python3-sklearn
   bowtie2 bwa hisat2 kraken2 ragout-examples rna-star tabix udpcast uftp
   busybox-static ncbi-blast+ pbzip2 python3-h5py python3-pysam python3-zstandard vsearch
-  fastp python3-apsw seqtk
+  bcftools fastp picard-tools python3-apsw samblaster seqtk
   glusterfs-client glusterfs-server python3-boto3 python3-fusepy btrfs-progs
   default-jre-headless libjemalloc2 munge python3-blosc python3-numexpr slurm-wlm snakemake
-  acl bubblewrap ca-certificates e2fsprogs kmod procps qemu-system-x86 strace systemd
+  acl bubblewrap ca-certificates e2fsprogs kmod procps prometheus qemu-system-x86 strace systemd
   cutadapt libbsd-dev libgcrypt20-dev libsodium-dev python3-xopen seqkit
   curl git isal jq lz4 man-db zstd
 )
@@ -74,7 +74,7 @@ install_debian_packages() {
     is_installed "$package" || missing_packages+=("$package")
   done
   new_server_packages=()
-  for package in etcd-server munge slurmctld slurmd; do
+  for package in etcd-server munge prometheus slurmctld slurmd; do
     is_installed "$package" || new_server_packages+=("$package")
   done
   # libhts-dev and prometheus-cpp-dev need conflicting development packages of libcurl. The headers
