@@ -1,4 +1,4 @@
-"""An expected failure for the README's known issue of two jobs with one output file."""
+"""An expected failure for the known issue of two jobs with one output file."""
 
 import pytest
 from jobs.job_site import open_job_site
@@ -8,7 +8,7 @@ class KnownBugError(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="see the known issues in README.md")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="see docs/known-issues.md")
 def test_paused_job_shows_no_index_beside_a_later_output(create_pool):
     with open_job_site(create_pool(4)) as site:
         sample, gate_path = site.create_gated_sample(".bam")

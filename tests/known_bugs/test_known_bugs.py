@@ -1,4 +1,4 @@
-"""One expected failure for each open bug of the README's known issues.
+"""One expected failure for each open bug of docs/known-issues.md.
 
 Each script exits with status 1 if its bug shows, and its output must then match the expression of
 its comment "Symptom:". It exits with 0 if the bug does not show, which fails the test unless the
@@ -35,7 +35,7 @@ def installation_prefix():
 
 def create_parameter(script_path):
     is_strict = "\n# Race: " not in script_path.read_text()
-    reason = "see the known issues in README.md"
+    reason = "see docs/known-issues.md"
     mark = pytest.mark.xfail(raises=KnownBugError, strict=is_strict, reason=reason)
     return pytest.param(script_path, id=script_path.stem, marks=mark)
 
@@ -58,6 +58,6 @@ def test_known_bug(installation_prefix, script_path, capfd):
     assert exit_status == 0, output
 
 
-def test_readme_names_every_known_bug():
-    readme = (Path(__file__).parents[2] / "README.md").read_text()
-    assert [path.stem for path in SCRIPT_PATHS if f"`{path.stem}`" not in readme] == []
+def test_known_issues_name_every_known_bug():
+    known_issues = (Path(__file__).parents[2] / "docs/known-issues.md").read_text()
+    assert [path.stem for path in SCRIPT_PATHS if f"`{path.stem}`" not in known_issues] == []

@@ -1,4 +1,4 @@
-"""Expected failures for the README's known issues of outputs in S3."""
+"""Expected failures for the known issues of outputs in S3."""
 
 import contextlib
 import http.client
@@ -20,7 +20,7 @@ class KnownBugError(Exception):
 
 
 pytestmark = pytest.mark.xfail(
-    raises=KnownBugError, strict=True, reason="see the known issues in README.md"
+    raises=KnownBugError, strict=True, reason="see docs/known-issues.md"
 )
 
 

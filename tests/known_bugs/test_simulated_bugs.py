@@ -7,7 +7,7 @@ import pytest
 from local_pool import BUILD_DIRECTORY
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see the known issues in README.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 @pytest.mark.parametrize(
     "options",
     [
