@@ -181,7 +181,8 @@ absl::Status ShrinkCheckpoints(std::span<const SharedBytes> chunks, uint64_t fir
 
 // Looks for a member near the end first, since a file with small members needs no other bytes.
 absl::StatusOr<proto::ScanResult> TraceWindow(const proto::ScanRequest& request,
-                                              const RangeReader& read_range) {
+                                              const RangeReader& read_range,
+                                              const RangeKeeper& keep_range) {
   const uint64_t lane_bytes = request.location().size_bytes();
   const uint64_t end_offset = std::min(request.end_offset(), lane_bytes);
   const uint64_t begin_offset = std::min(request.start().bit_offset() / 8, end_offset);
@@ -196,6 +197,7 @@ absl::StatusOr<proto::ScanResult> TraceWindow(const proto::ScanRequest& request,
     offset = begin_offset;
     FF_RETURN_IF_ERROR(read_range(offset, {buffer.get(), tail.data()}));
     trace = TraceFromFirstEntryPoint({buffer.get(), size}, end_offset - offset);
+    if (keep_range) keep_range(offset, {buffer.get(), size});
   }
   proto::ScanResult result;
   if (!trace.has_value()) return result;
@@ -247,8 +249,9 @@ absl::StatusOr<proto::ScanResult> ScanRecords(const proto::ScanRequest& request,
 }
 
 absl::StatusOr<proto::ScanResult> RunScanRequest(const proto::ScanRequest& request,
-                                                 const RangeReader& read_range) {
-  if (request.traces_window()) return TraceWindow(request, read_range);
+                                                 const RangeReader& read_range,
+                                                 const RangeKeeper& keep_range) {
+  if (request.traces_window()) return TraceWindow(request, read_range, keep_range);
   absl::Status read_status;
   const auto read_and_keep_error = [&](uint64_t offset, std::span<char> bytes) {
     if (read_status.ok()) read_status = read_range(offset, bytes);

@@ -4,6 +4,9 @@
 
 namespace flockfork {
 
+// Gets the bytes from `offset` of a lane if a trace has read its whole range.
+using RangeKeeper = std::function<void(uint64_t offset, std::string_view bytes)>;
+
 // Fails if a task would have more than the limit of a lane's bytes.
 absl::Status CheckTaskBytes(uint64_t lane_bytes, bool is_gzip);
 
@@ -14,6 +17,7 @@ absl::StatusOr<proto::ScanResult> ScanRecords(const proto::ScanRequest& request,
 
 // Answers any request for the lane that `read_range` reads, and fails if that does.
 absl::StatusOr<proto::ScanResult> RunScanRequest(const proto::ScanRequest& request,
-                                                 const RangeReader& read_range);
+                                                 const RangeReader& read_range,
+                                                 const RangeKeeper& keep_range = nullptr);
 
 }  // namespace flockfork

@@ -8,26 +8,9 @@
 #include "genomics/lanes/checked_file_reader.h"
 #include "genomics/reads/range_scanner.h"
 #include "genomics/reads/segment_reader.h"
+#include "job_files/job_file_owner.h"
 
 namespace flockfork {
-namespace {
-
-class SpoolFile {
- public:
-  SpoolFile(JobFileClient client, proto::JobFileName name)
-      : client_(std::move(client)), name_(std::move(name)) {}
-
-  // The last owner can be a thread that must not wait for the daemon.
-  ~SpoolFile() {
-    std::thread([client = client_, name = name_] { client.RemoveFiles({&name, 1}); }).detach();
-  }
-
- private:
-  const JobFileClient client_;
-  const proto::JobFileName name_;
-};
-
-}  // namespace
 
 absl::StatusOr<bool> RecordCursor::FindRecord() {
   while (index_ == range_.result.record_count()) {
@@ -129,7 +112,7 @@ absl::Status RecordCursor::AppendChunks() {
       if (!chunks_.empty() && chunks_.back().extent.file().file_id() == name.file_id()) {
         chunk.spool_file = chunks_.back().spool_file;
       } else {
-        chunk.spool_file = std::make_shared<SpoolFile>(storage_.GetLease().GetClient(), name);
+        chunk.spool_file = std::make_shared<JobFileOwner>(storage_.GetLease().GetClient(), name);
       }
     }
     chunks_.push_back(std::move(chunk));

@@ -13,8 +13,16 @@
 namespace flockfork {
 namespace {
 
-// In ranges. With a pool, they last for a few tasks on each host.
-size_t GetLookahead(const ScanPool& pool) { return pool.submit_scan ? pool.host_count + 8 : 2; }
+// A range has at most this share of the bytes before it, so that the first tasks start early.
+constexpr uint64_t kRangeGrowthDivisor = 32;
+
+// In ranges. The tasks of half of them outlast a trace and a scan that are both repeated.
+size_t GetLookahead(const ScanPool& pool) {
+  return pool.submit_scan ? 12 * pool.host_count + 8 : 2;
+}
+
+// More would take the storage from the tasks, and from the ranges that are needed first.
+size_t GetMaxTraceCount(const ScanPool& pool) { return pool.host_count + 4; }
 
 }  // namespace
 
@@ -112,8 +120,8 @@ absl::Status ScanScheduler::PlanRange() {
       range.kind == LaneKind::kSequential
           ? lane_bytes
           : std::min(lane_bytes - range.begin_offset,
-                     std::clamp(std::bit_floor(planned_input_bytes_ / 4), sizes_.min_range_bytes,
-                                sizes_.max_range_bytes));
+                     std::clamp(std::bit_floor(planned_input_bytes_ / kRangeGrowthDivisor),
+                                sizes_.min_range_bytes, sizes_.max_range_bytes));
   planned_input_bytes_ += range_bytes;
   range.ends_lane = range.begin_offset + range_bytes == lane_bytes;
   range.end_offset = range.begin_offset + range_bytes + (range.ends_lane ? 1 : 0);
@@ -137,6 +145,7 @@ proto::ScanRequest ScanScheduler::CreateRequest(const Range& range) const {
       EncodePosition(range.start.value_or(GzipPosition{8 * range.begin_offset}));
   request.set_end_offset(range.end_offset);
   request.set_traces_window(!range.start.has_value());
+  if (range.copy.has_value()) *request.mutable_range_copy() = *range.copy;
   if (range.context.has_value()) *request.mutable_context() = *range.context;
   request.set_checkpoint_interval_bytes(
       std::min((range.end_offset - range.begin_offset) / 2, kMaxCheckpointIntervalBytes));
@@ -158,10 +167,16 @@ ScanScheduler::Call ScanScheduler::StartCall(const Range& range,
                                              const proto::ScanRequest& request) {
   const auto promise = std::make_shared<std::promise<absl::StatusOr<proto::ScanResult>>>();
   Call call{promise->get_future()};
-  const auto finish = [promise, event = wake_event_](absl::StatusOr<proto::ScanResult> result) {
-    promise->set_value(std::move(result));
-    event->Notify();
-  };
+  call.copy_owner = std::make_shared<std::optional<JobFileOwner>>();
+  const auto finish =
+      [promise, event = wake_event_, copy_owner = call.copy_owner,
+       client = storage_.GetLease().GetClient()](absl::StatusOr<proto::ScanResult> result) {
+        if (result.ok() && result->has_range_copy()) {
+          copy_owner->emplace(client, result->range_copy().extent().file());
+        }
+        promise->set_value(std::move(result));
+        event->Notify();
+      };
   if (!range.is_local && pool_.submit_scan) {
     pool_.submit_scan(request, finish);
     return call;
@@ -181,7 +196,11 @@ void ScanScheduler::ResolveTraces() {
   for (size_t index = 0; index + 1 < ranges_.size(); ++index) {
     Range& range = ranges_[index];
     const bool is_new = range.trace_call.IsReady();
-    if (is_new) range.trace = range.trace_call.result.get().value_or(proto::ScanResult()).trace();
+    if (is_new) {
+      const proto::ScanResult result = range.trace_call.result.get().value_or(proto::ScanResult());
+      range.trace = result.trace();
+      if (result.has_range_copy()) range.copy = result.range_copy();
+    }
     if (!range.trace.has_value() || ranges_[index + 1].start.has_value()) continue;
     if (is_new || range.start.has_value()) {
       ranges_[index + 1].start = ApplyWindowTrace(*range.trace, range.start);
@@ -192,6 +211,8 @@ void ScanScheduler::ResolveTraces() {
 void ScanScheduler::StartScans() {
   for (Range& range : ranges_) {
     if (!range.start.has_value() || range.scan.result.valid() || !CanStartCall(range)) continue;
+    // Only the scan that the consumer needs next does not wait for the copy of its trace.
+    if (range.trace_call.result.valid() && &range != &ranges_.front()) continue;
     range.has_scan_with_context = range.context.has_value();
     range.scan = StartCall(range, CreateRequest(range));
   }
@@ -208,9 +229,14 @@ void ScanScheduler::StartTraces(size_t finished_count) {
   if (pool_.submit_scan && finished_count + covered_count <= GetLookahead(pool_) / 2) {
     for (Range& range : ranges_) range.may_trace = true;
   }
+  size_t trace_count = std::ranges::count_if(ranges_, [](const Range& range) {
+    return range.trace_call.result.valid() && !range.trace_call.IsReady();
+  });
   for (Range& range : ranges_) {
+    if (trace_count >= GetMaxTraceCount(pool_)) break;
     if (range.may_trace && needs_trace(range) && CanStartCall(range)) {
       range.trace_call = StartCall(range, CreateRequest(range));
+      ++trace_count;
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "base/step_thread.h"
 #include "genomics/lanes/lane_file.h"
 #include "genomics/reads/range_decoder.h"
+#include "job_files/job_file_owner.h"
 
 namespace flockfork {
 
@@ -50,7 +51,8 @@ class ScanScheduler {
  private:
   struct Call {
     std::future<absl::StatusOr<proto::ScanResult>> result;
-    std::jthread thread;  // Of a call in this process.
+    std::jthread thread;                                      // Of a call in this process.
+    std::shared_ptr<std::optional<JobFileOwner>> copy_owner;  // Of the result's `range_copy`.
 
     bool IsReady() const {
       return result.valid() && result.wait_for(0s) == std::future_status::ready;
@@ -74,6 +76,7 @@ class ScanScheduler {
     bool may_trace = false;
     Call trace_call;
     std::optional<proto::WindowTrace> trace;
+    std::optional<proto::RangeCopy> copy;
   };
 
   absl::Status ScanLanes(const std::stop_token& stop_token);

@@ -181,6 +181,51 @@ TEST_F(ScanSchedulerTest, AdoptsTheGuessesForOrdinaryFiles) {
   }
 }
 
+TEST_F(ScanSchedulerTest, ScanReadsTheCopyOfItsTraceUnlessThatIsCorruptOrLost) {
+  const std::string bytes = CompressMember(GenerateFastq(60'000));
+  const std::string path = CreateFile(bytes);
+  const JobFileClient client(hosts_.GetSocketPath("worker"), token_);
+  const auto run_task = [&](const proto::ScanRequest& request) {
+    return RunScanTask(request, {.job_files = client}, OpenLane);
+  };
+  proto::ScanRequest request;
+  *request.mutable_location() = GetValue(storage_.ResolveInput(path)).value();
+  request.set_is_gzip(true);
+  *request.mutable_start() = EncodePosition({});
+  request.set_end_offset(1 << 20);
+  request.mutable_context();
+  const std::string expected_result = GetValue(run_task(request)).SerializeAsString();
+  request.set_traces_window(true);
+  *request.mutable_range_copy() = GetValue(run_task(request)).range_copy();
+  request.set_traces_window(false);
+
+  proto::ScanRequest request_without_storage = request;
+  *request_without_storage.mutable_location() =
+      GetValue(storage_.ResolveInput(CreateFile(std::string(bytes.size(), '\0')))).value();
+  EXPECT_TRUE(GetValue(run_task(request_without_storage)).SerializeAsString() == expected_result);
+  const proto::JobFileName& name = request.range_copy().extent().file();
+  ASSERT_EQ(pwrite(GetValue(client.OpenFile(name.file_id())).fd.Get(), "bad", 3, 1000), 3);
+  EXPECT_TRUE(GetValue(run_task(request)).SerializeAsString() == expected_result);
+  client.RemoveFiles({&name, 1});
+  EXPECT_TRUE(GetValue(run_task(request)).SerializeAsString() == expected_result);
+}
+
+TEST_F(ScanSchedulerTest, RemovesTheCopiesOfItsTraces) {
+  const std::string text = GenerateFastq(24'000);
+  const CutInput input =
+      GetValue(CutAllTasks({CreateFile(CompressMember(text))}, {.scan_sizes = kSmallRanges}));
+  EXPECT_TRUE(input.texts[0] == text);
+  EXPECT_GT(trace_count_, 0);
+  const auto has_copy = [this] {
+    std::error_code error;
+    return std::ranges::any_of(
+        std::filesystem::recursive_directory_iterator(directory_.GetPath() / "worker"),
+        [&](const auto& entry) { return entry.is_regular_file(error); });
+  };
+  const TimePoint deadline = Clock::now() + 60s;
+  while (has_copy()) ASSERT_LT(Clock::now(), deadline);
+}
+
 TEST_F(ScanSchedulerTest, StartsTasksInsideOneLargeDeflateBlock) {
   std::string text = GenerateFastq(30'000);
   std::string bytes(text.size(), '\0');

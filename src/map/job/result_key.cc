@@ -27,7 +27,10 @@ std::string ComputeResultKey(std::string_view content) {
 std::string ComputeResultKey(const TaskPayload& payload) {
   proto::TaskInput input;
   FF_CHECK(input.ParseFromString(payload.JoinParts()));
-  if (input.has_scan()) ClearHostFields(*input.mutable_scan()->mutable_location());
+  if (input.has_scan()) {
+    ClearHostFields(*input.mutable_scan()->mutable_location());
+    input.mutable_scan()->clear_range_copy();
+  }
   for (proto::TaskReads& reads : *input.mutable_reads()) {
     for (proto::ReadSegment& segment : *reads.mutable_segments()) {
       ClearHostFields(*segment.mutable_location());
