@@ -276,10 +276,20 @@ bool TaskScheduler::AreMostWorkersOverdue(TimePoint now) const {
          std::ssize(workers_);
 }
 
+// Such a run has at most a third of its host, so an idle worker would overtake it.
+bool TaskScheduler::IsBehindOtherRuns(uint64_t task_id) const {
+  const Task& task = tasks_.at(task_id);
+  const auto is_earlier_run = [&](const auto& run) {
+    return run.first < task_id && IsUnfinished(run.first) &&
+           tasks_.at(run.first).task_class.kind == task.task_class.kind;
+  };
+  return task.run_count == 1 &&
+         std::ranges::count_if(workers_.at(task.worker_ids.back()).runs, is_earlier_run) >= 2;
+}
+
 void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
   urgent_repeats_.clear();
   optional_repeats_.clear();
-  const bool is_near_end = is_closed_ && pending_ids_.empty();
   const bool is_window_filling =
       backlog.blocked_bytes > std::min(window_bytes_ / 16, kMaxReadyBytes);
   // The median is then outdated, as when a job goes on to another kind of task.
@@ -324,7 +334,10 @@ void TaskScheduler::SelectRepeats(const OutputBacklog& backlog, TimePoint now) {
     } else if (has_only_slow_workers) {
       (is_window_filling ? urgent_repeats_ : optional_repeats_)
           .push_back({task_id, Eligibility::kFast});
-    } else if (is_near_end && !is_pool_contended_ && age > expected_time) {
+    } else if (!is_pool_contended_ && pending_ids_.empty() &&
+               (task.task_class.kind == TaskKind::kAlign
+                    ? age > expected_time || IsBehindOtherRuns(task_id)
+                    : is_closed_ && age > expected_time)) {
       optional_repeats_.push_back({task_id, Eligibility::kIdle});
     }
   }

@@ -181,6 +181,7 @@ class TaskScheduler {
     return statistics_.at(task.task_class.kind).median;
   }
   bool AreMostWorkersOverdue(TimePoint now) const;
+  bool IsBehindOtherRuns(uint64_t task_id) const;
   void SelectRepeats(const OutputBacklog& backlog, TimePoint now);
   void StartRepeats(std::vector<Repeat>& repeats, TimePoint now);
 

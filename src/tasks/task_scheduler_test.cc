@@ -282,6 +282,23 @@ TEST(TaskSchedulerTest, ShortUrgentTaskStartsFirstAndMakesNoOtherKindOverdue) {
   EXPECT_EQ(recorder.task_ids, (std::vector{scan_id, align_id}));
 }
 
+TEST(TaskSchedulerTest, IdleWorkerRepeatsAnAlignmentBehindTwoOthersBeforeTheQueueIsClosed) {
+  const auto list_started_tasks = [](TaskKind kind) {
+    StartRecorder recorder;
+    TaskScheduler scheduler(recorder, /*window_bytes=*/0);
+    scheduler.SetSlotCount(scheduler.AddWorker(kMaxAttempts), 3);
+    for (int index = 0; index < 3; ++index) scheduler.AddTask(0, {kind});
+    scheduler.StartRuns({}, TimePoint());
+    for (int index = 0; index < 3; ++index) {
+      scheduler.SetSlotCount(scheduler.AddWorker(kMaxAttempts), 1);
+    }
+    scheduler.StartRuns({}, TimePoint(30ms));  // No run has reached its expected time.
+    return recorder.task_ids;
+  };
+  EXPECT_EQ(list_started_tasks(TaskKind::kAlign), (std::vector<uint64_t>{0, 1, 2, 2}));
+  EXPECT_EQ(list_started_tasks(TaskKind::kGeneric), (std::vector<uint64_t>{0, 1, 2}));
+}
+
 TEST(TaskSchedulerTest, RandomFaultsYieldOneOutcomeForEachTask) {
   for (uint32_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);

@@ -15,6 +15,8 @@ struct HostLoad {
   uint64_t peak_process_bytes = 0;         // The largest private memory of a task's process so far.
   uint64_t descriptor_limit = UINT64_MAX;  // Of the worker.
   uint32_t slot_count = 0;
+  uint32_t transfer_count = 0;   // Of the tasks that have left their slots.
+  uint32_t busy_task_count = 0;  // Finished since a slot was added or removed for the load.
   bool has_finished_task = false;
   bool has_waiting_slot = false;  // A slot has no task.
 };
@@ -32,7 +34,7 @@ inline uint64_t CountFittingProcesses(const HostLoad& load) {
 inline uint64_t CountSlotsWithDescriptors(const HostLoad& load) {
   constexpr uint64_t kDescriptorsPerSlot = 32;
   const uint64_t share_count = load.descriptor_limit / kDescriptorsPerSlot;
-  return share_count - std::min<uint64_t>(share_count, load.slot_count + 1);
+  return share_count - std::min<uint64_t>(share_count, load.slot_count + load.transfer_count + 1);
 }
 
 inline uint32_t CountNewSlots(const HostLoad& load) {
@@ -48,10 +50,19 @@ inline uint32_t CountNewSlots(const HostLoad& load) {
                              CountFittingProcesses(load), CountSlotsWithDescriptors(load)});
 }
 
-// Returns whether a slot that has finished a task claims another.
+// Returns whether a slot that has finished a task claims another. Each attempt to do with fewer
+// slots can leave cores idle until a new task has read its input, so those attempts are rare.
 inline bool ShouldKeepSlot(const HostLoad& load) {
+  constexpr uint32_t kTaskCountBeforeRemoval = 4;
   return load.slot_count == 1 ||
-         (load.slot_count <= kPermanentSlotCount && CountFittingProcesses(load) > 0);
+         (CountFittingProcesses(load) > 0 && (load.slot_count <= kPermanentSlotCount ||
+                                              load.busy_task_count < kTaskCountBeforeRemoval));
+}
+
+// Returns whether a task that mostly waits for the storage leaves its slot to another task.
+inline bool CanLeaveSlot(const HostLoad& load) {
+  return load.transfer_count < load.core_count && CountFittingProcesses(load) > 1 &&
+         CountSlotsWithDescriptors(load) > 0;
 }
 
 }  // namespace flockfork

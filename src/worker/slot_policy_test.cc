@@ -24,6 +24,8 @@ TEST(SlotPolicyTest, IdleTimeAddsNoSlotWithoutTasksOrAboveTheLimit) {
   load.has_finished_task = true;
   load.slot_count = 5;
   EXPECT_EQ(CountNewSlots(load), 0);
+  EXPECT_TRUE(ShouldKeepSlot(load));
+  load.busy_task_count = 4;
   EXPECT_FALSE(ShouldKeepSlot(load));
   load.slot_count = 2;
   load.has_waiting_slot = true;
@@ -45,6 +47,16 @@ TEST(SlotPolicyTest, InsufficientMemoryLeavesOneSlot) {
   EXPECT_TRUE(ShouldKeepSlot(load));
   load.slot_count = 2;
   EXPECT_FALSE(ShouldKeepSlot(load));
+}
+
+TEST(SlotPolicyTest, TransfersLeaveTheirSlotsWithinTheLimits) {
+  HostLoad load{.core_count = 4, .available_bytes = 64 * kGibibyte, .slot_count = 2};
+  while (CanLeaveSlot(load)) ++load.transfer_count;
+  EXPECT_EQ(load.transfer_count, 4);
+  load.transfer_count = 1;
+  load.descriptor_limit = 128;
+  EXPECT_FALSE(CanLeaveSlot(load));
+  EXPECT_FALSE(CanLeaveSlot({.core_count = 4, .available_bytes = kGibibyte / 2, .slot_count = 1}));
 }
 
 TEST(SlotPolicyTest, DescriptorLimitBoundsTheSlotCount) {

@@ -19,6 +19,7 @@ struct TaskContext {
   ff_cluster* cluster = nullptr;
   uint64_t task_id = 0;
   std::function<void(uint64_t)> record_memory;  // Takes the private bytes of the task's process.
+  std::function<void()> leave_slot;             // Lets the worker claim a further task.
   StorageAccess access;                         // With job_files.
   uint64_t worker_id = 0;
 

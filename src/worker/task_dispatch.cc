@@ -44,6 +44,7 @@ absl::StatusOr<std::string> ExecuteOutputTask(const TaskContext& context,
 
 // Returns the task's output.
 absl::StatusOr<std::string> ExecuteTask(const TaskContext& context, proto::TaskInput& input) {
+  if (input.has_scan() || input.has_write()) context.leave_slot();
   if (input.has_partition() || input.has_merge() || input.has_write()) {
     return ExecuteOutputTask(context, input);
   }

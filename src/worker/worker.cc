@@ -72,17 +72,33 @@ class Worker {
     load_.has_waiting_slot = running_count_ < load_.slot_count;
     for (uint32_t new_count = CountNewSlots(load_); new_count > 0; --new_count) {
       ++load_.slot_count;
+      load_.busy_task_count = 0;
       std::thread([this] { RunSlot(); }).detach();
     }
   }
 
   void RunSlot() {
+    bool has_left_slot = false;
     do {
       const ff_task task = ClaimTask();
       const absl::Status status =
-          RunTask({cluster_, task.id, std::bind_front(&Worker::RecordMemory, this)}, task);
+          RunTask({cluster_, task.id, std::bind_front(&Worker::RecordMemory, this),
+                   [&] { has_left_slot = TryLeaveSlot(); }},
+                  task);
       if (!status.ok()) map_protocol::PrintErrorAndExit(status);
-    } while (FinishTask());
+    } while (!has_left_slot && FinishTask());
+    const absl::MutexLock lock(&mutex_);
+    if (has_left_slot) --load_.transfer_count;
+  }
+
+  // A new thread continues the calling slot.
+  bool TryLeaveSlot() {
+    const absl::MutexLock lock(&mutex_);
+    if (!CanLeaveSlot(load_)) return false;
+    ++load_.transfer_count;
+    --running_count_;
+    std::thread([this] { RunSlot(); }).detach();
+    return true;
   }
 
   ff_task ClaimTask() {
@@ -104,7 +120,9 @@ class Worker {
     const absl::MutexLock lock(&mutex_);
     --running_count_;
     load_.has_finished_task = true;
+    ++load_.busy_task_count;
     if (ShouldKeepSlot(load_)) return true;
+    load_.busy_task_count = 0;
     --load_.slot_count;
     return false;
   }

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "genomics/reads/test_input.h"
+#include "genomics/reads/testing/test_input.h"
 
 namespace flockfork {
 namespace {

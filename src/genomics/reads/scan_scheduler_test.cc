@@ -6,8 +6,8 @@
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/reads/cut_selector.h"
 #include "genomics/reads/lane_decoder.h"
-#include "genomics/reads/test_cutter.h"
-#include "genomics/reads/test_input.h"
+#include "genomics/reads/testing/test_cutter.h"
+#include "genomics/reads/testing/test_input.h"
 #include "proto/map_task.pb.h"
 
 namespace flockfork {

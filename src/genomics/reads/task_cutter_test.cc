@@ -12,8 +12,8 @@
 #include "base/test_support.h"
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/reads/record_summary.h"
-#include "genomics/reads/test_cutter.h"
-#include "genomics/reads/test_input.h"
+#include "genomics/reads/testing/test_cutter.h"
+#include "genomics/reads/testing/test_input.h"
 #include "proto/map_task.pb.h"
 
 namespace flockfork {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "genomics/reads/test_cutter.h"
+#include "genomics/reads/testing/test_cutter.h"
 
 namespace flockfork {
 namespace {
