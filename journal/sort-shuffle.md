@@ -9,8 +9,27 @@ The command sent one slice for each task and range: 24 million for a genome of 1
 | Groups of 32 runs are merged during the alignment | Groups x ranges | A second pass of zstd, which is 2.3 µs for each read, and a further level of recomputation |
 | **One task for each host turns its block tables into a table of slices** | Hosts x ranges | One round of short tasks |
 
-Only the last was built. It keeps the excess of about one block of 16 KiB for each run and range. By calculation that
-is 40% of the runs' bytes for 200 million reads, 125% for a genome, and 500% for 3.2 billion reads, where the third option should be added.
+Only the last was built.
+
+## Blocks and ranges
+
+A range of a genome takes 12 KB from each of 10,000 runs. With blocks of 16 KiB that ended anywhere, it fetched and decompressed one further block of each run: 2.3 times its bytes.
+
+| Option | Size of a record of 379 bytes | Compression, decompression | Fetched, by calculation |
+|---|---|---|---|
+| Blocks of 16 KiB | 102 bytes | 1.66, 0.71 µs | 2.3 times |
+| Blocks of 4 KiB | 120 bytes | 2.12, 0.97 µs | 1.3 times |
+| Blocks of 2 KiB | 135 bytes | 2.56, 1.15 µs | 1.2 times |
+| Blocks of 4 KiB without Huffman coding | 146 bytes | 1.43, 0.53 µs | 1.3 times |
+| **Blocks of 6 to 12 KiB with aligned bounds** (measured at 8 KiB) | 109 bytes | 1.56, 0.71 µs | Less than 1.05 times, in a unit test |
+
+A task writes its run before the ranges are known. But both can prefer the same bounds: among the possible ends of a block or a range, each takes the key with the most trailing zeros.
+A range then has 48 to 144 MiB. Jobs below 100 million reads keep ranges of equal sizes, because each takes 50 KB from a run. At 3.2 billion reads a block
+again spans several ranges, and the third option above should be added.
+
+To get a genome's shape from 4 million reads, we forced tasks of 400 reads and the largest ranges. In the merge phase zstd took 17% of libdeflate's CPU time before and 9% after, and everything
+but libdeflate 58% and 45%. These are single runs, and libdeflate's own time differed by a factor of two between them, for a reason that we did not find.
+The merge of 10,000 cursors itself takes 0.7 µs for each record. Prefetching the next cursor was not tried.
 
 ## Where the time goes
 

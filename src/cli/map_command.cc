@@ -6,6 +6,7 @@
 #include "cli/map_runner.h"
 #include "cli/pool_locator.h"
 #include "map/detached/pool_controller.h"
+#include "map/job/file_options.h"
 #include "protocol/guest_protocol.h"
 
 namespace flockfork {
@@ -57,6 +58,33 @@ void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
       ->check(CLI::Range(0.0, 1e9));
 }
 
+void AddAlignmentOptions(CLI::App& command, MapOptions& options) {
+  CLI::Option* const sort_flag = command.add_flag(
+      "--sort", options.is_sorted, "Sort the BAM or CRAM output by coordinate, and index it");
+  command.add_option("--reference", options.reference_path, "The reference of a CRAM output")
+      ->type_name("FASTA");
+  CLI::Option* const duplicates_flag =
+      command
+          .add_flag("--mark-duplicates", options.marks_duplicates,
+                    "Set the flags that Picard's MarkDuplicates sets, and add MC and MQ")
+          ->needs(sort_flag);
+  command
+      .add_option("--optical-distance", options.optical_distance,
+                  "The maximum distance of optical duplicates, in pixels")
+      ->capture_default_str()
+      ->check(CLI::Range(0, INT32_MAX))
+      ->needs(duplicates_flag);
+  command
+      .add_option("--duplicate-metrics", options.duplicate_metrics_path,
+                  "Write Picard's duplication metrics")
+      ->type_name("FILE")
+      ->needs(duplicates_flag);
+  command
+      .add_option("--flagstat", options.flagstat_path,
+                  "Write what `samtools flagstat` prints for the output")
+      ->type_name("FILE");
+}
+
 // The options that a detached job's controller parses too.
 void AddJobOptions(CLI::App& command, MapOptions& options) {
   command
@@ -69,7 +97,7 @@ void AddJobOptions(CLI::App& command, MapOptions& options) {
   command
       .add_option("--output", options.output_path,
                   "Merged output: a path, an s3:// URL, or - for standard output; NAME.bam is BAM, "
-                  "and NAME.gz is BGZF")
+                  "NAME.cram is CRAM, and NAME.gz is BGZF")
       ->type_name("FILE")
       ->required();
   command
@@ -78,7 +106,7 @@ void AddJobOptions(CLI::App& command, MapOptions& options) {
           "An @RG line for the SAM header and the records; give it once, or once for each lane")
       ->type_name("LINE")
       ->allow_extra_args(false);
-  command.add_flag("--sort", options.is_sorted, "Sort the BAM output by coordinate, and index it");
+  AddAlignmentOptions(command, options);
   command
       .add_option("--collect-directory", options.collection_path,
                   "Keep the files that each task writes, as DIR/TASK_INDEX/BASE_NAME")
@@ -109,7 +137,11 @@ std::vector<std::string> ListJobArguments(const std::vector<CLI::Option*>& optio
   std::vector<std::string> arguments;
   for (const CLI::Option* option : options) {
     const std::string name = option->get_name();
-    if (name == "--input" || name == "--output" || name == "--report") continue;
+    if (name == "--input" || name == "--output" ||
+        std::ranges::count(kSideOutputOptions, name, &FileOption::name) > 0 ||
+        std::ranges::count(kReferenceOptions, name, &FileOption::name) > 0) {
+      continue;
+    }
     for (const std::string& value : option->results()) {
       arguments.push_back(value.empty() ? name : absl::StrCat(name, "=", value));
       if (value.empty()) arguments.emplace_back();

@@ -5,7 +5,8 @@ pkg_check_modules(archive REQUIRED IMPORTED_TARGET GLOBAL libarchive)
 find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib REQUIRED)
 find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
-flockfork_list_sources(read_sources test_sources EXCLUDE alignments encoder mergers profiles)
+flockfork_list_sources(read_sources test_sources
+  EXCLUDE alignments duplicates encoder mergers profiles reference)
 # The worker links this library, and must not get the dependencies of ff_checkpoint.
 list(APPEND read_sources ${PROJECT_SOURCE_DIR}/src/checkpoint/files/file_writers.cc)
 flockfork_add_library(reads
@@ -15,7 +16,12 @@ flockfork_add_fuzzer(range_scanner SOURCES reads/range_scanner_fuzzer.cc LIBRARI
 
 flockfork_list_sources(alignment_sources test_sources
   EXCLUDE compression encoder lanes mergers profiles reads)
-flockfork_add_library(alignments SOURCES ${alignment_sources} LIBRARIES ff_map_protocol ff_reads)
+flockfork_add_library(alignments SOURCES ${alignment_sources}
+  LIBRARIES absl::flat_hash_map absl::flat_hash_set ff_map_protocol ff_reads)
+foreach(path alignments/run_codec duplicates/optical_duplicates reference/fasta_parser)
+  get_filename_component(name ${path} NAME)
+  flockfork_add_fuzzer(${name} SOURCES ${path}_fuzzer.cc LIBRARIES ff_alignments)
+endforeach()
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS profiles/built_in_profiles.toml)
 file(READ profiles/built_in_profiles.toml profile_text)
@@ -24,7 +30,8 @@ namespace flockfork {
 extern const char* const kBuiltInProfileText = R"toml(@profile_text@)toml";
 }
 ]])
-flockfork_list_sources(sources test_sources EXCLUDE alignments compression encoder lanes reads)
+flockfork_list_sources(sources test_sources
+  EXCLUDE alignments compression duplicates encoder lanes reads reference)
 flockfork_add_library(genomics
   SOURCES ${sources} ${CMAKE_CURRENT_BINARY_DIR}/built_in_profiles.cc
   LIBRARIES absl::time ff_alignments ff_config ff_map_proto ff_output ff_process)

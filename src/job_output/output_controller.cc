@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kUnwrittenCostFactor = 4;
 constexpr size_t kRepeatedTasksPerClone = 64;
 constexpr size_t kWritesPerClone = 4;
-// Enough for the cores of a large host.
-constexpr size_t kMergesPerHost = 8;
 // Ahead of an output that one process writes.
 constexpr size_t kUnwrittenRangesPerHost = 3;
 // They decompress more than a pipe accepts.
@@ -33,6 +31,8 @@ SharedSummary CopyRuns(const proto::TaskSummary& summary, bool keeps_details) {
     *copy->mutable_file() = summary.file();
   }
   *copy->mutable_runs() = summary.runs();
+  *copy->mutable_signatures() = summary.signatures();
+  *copy->mutable_duplicate_counts() = summary.duplicate_counts();
   return copy;
 }
 
@@ -66,15 +66,38 @@ SummaryCallback OutputController::StartProbe() {
   };
 }
 
+SortProgress OutputController::GetSortProgress() const {
+  SortProgress progress{
+      .lost_task_count = running_repeat_count_,
+      .recomputed_task_count = recomputed_task_count_,
+      .range_count = outputs_.size() - GetTaskCount(),
+      .written_range_count = appended_count_ - std::min(appended_count_, GetTaskCount())};
+  if (!duplicates_.has_value()) return progress;
+  const std::deque<Producer>& decisions = duplicates_->GetDecisions();
+  progress.decision_count = decisions.size();
+  // A lost decision stays lost if no merge needs it.
+  const bool needs_decisions =
+      !is_complete_ && missing_indexes_.lower_bound(GetTaskCount()) != missing_indexes_.end();
+  progress.finished_decision_count =
+      needs_decisions ? std::ranges::count(decisions, Producer::kAvailable, &Producer::state)
+                      : decisions.size();
+  return progress;
+}
+
+std::vector<const proto::DuplicateCounts*> OutputController::ListDuplicateCounts() const {
+  std::vector<const proto::DuplicateCounts*> counts;
+  if (!duplicates_.has_value()) return counts;
+  for (const std::deque<Producer>* const tasks : {&outputs_, &duplicates_->GetDecisions()}) {
+    for (const Producer& task : *tasks) counts.push_back(&task.summary->duplicate_counts());
+  }
+  return counts;
+}
+
 void OutputController::StartOperations() {
   if (is_complete_ || !error_.ok()) return;
   ReleaseWrittenOutputs();
   if (options_.is_sorted && !shuffle_ && has_last_task_ && written_count_ == GetTaskCount()) {
-    shuffle_.emplace(outputs_, io_, losses_,
-                     std::bind_front(&OutputController::HandleFailure, this),
-                     std::bind_front(&OutputController::StartOperations, this));
-    outputs_.resize(GetTaskCount() + shuffle_->GetRangeCount());
-    FindMissingOutputs();
+    StartShuffle();
   }
   StartMissingTasks();
   if (!is_destination_busy_) restart_cause_.has_value() ? StartRestart() : StartAppend();
@@ -87,10 +110,26 @@ void OutputController::StartOperations() {
   }
 }
 
+void OutputController::StartShuffle() {
+  const ShuffleContext context{io_, losses_,
+                               std::bind_front(&OutputController::HandleFailure, this),
+                               std::bind_front(&OutputController::StartOperations, this)};
+  const RunGetter get_runs = &proto::TaskSummary::runs;
+  shuffle_.emplace(outputs_, get_runs, SplitRuns(outputs_, get_runs, /*can_split_key=*/true),
+                   context);
+  if (options_.optical_distance.has_value()) {
+    duplicates_.emplace(outputs_, shuffle_->GetSplitters(), *options_.optical_distance, context);
+  }
+  outputs_.resize(GetTaskCount() + shuffle_->GetRangeCount());
+  FindMissingOutputs();
+}
+
 void OutputController::StartAlignTask(size_t index) {
   const bool is_repeat = outputs_[index].summary != nullptr;
   outputs_[index].state = Producer::kRunning;
+  if (is_repeat) ++running_repeat_count_;
   io_.RunAlignTask(index, is_repeat, [this, index, is_repeat](SharedSummary summary) {
+    if (is_repeat) --running_repeat_count_;
     if (summary->has_failure()) return StartAlignTask(index);
     if (is_repeat) {
       ++recomputed_task_count_;
@@ -111,12 +150,14 @@ void OutputController::StartMissingTasks() {
   while (!missing_indexes_.empty() && *missing_indexes_.begin() < end_index) {
     StartAlignTask(missing_indexes_.extract(missing_indexes_.begin()).value());
   }
-  if (!shuffle_.has_value() || missing_indexes_.empty() || !shuffle_->PrepareTables()) return;
+  if (!shuffle_.has_value() || missing_indexes_.empty()) return;
+  const bool has_duplicate_lists = !duplicates_.has_value() || duplicates_->PrepareLists();
+  if (!shuffle_->PrepareTables() || !has_duplicate_lists) return;
   const size_t host_count = shuffle_->GetHostCount();
   const size_t range_end_index =
       parts_.has_value() ? SIZE_MAX : written_count_ + kUnwrittenRangesPerHost * host_count;
   while (!missing_indexes_.empty() && *missing_indexes_.begin() < range_end_index &&
-         running_merge_count_ < kMergesPerHost * host_count) {
+         running_merge_count_ < shuffle_->GetMaxMergeCount()) {
     StartMergeTask(missing_indexes_.extract(missing_indexes_.begin()).value());
   }
 }
@@ -138,8 +179,9 @@ void OutputController::StartMergeTask(size_t index) {
     StartOperations();
   };
   const size_t range_index = index - GetTaskCount();
-  io_.RunMergeTask(shuffle_->DescribeRange(range_index), shuffle_->ComputeContentKey(range_index),
-                   on_finish);
+  proto::MergeRequest request = shuffle_->DescribeRange(range_index);
+  if (duplicates_.has_value()) duplicates_->AddLists(request);
+  io_.RunMergeTask(std::move(request), shuffle_->ComputeContentKey(range_index), on_finish);
 }
 
 void OutputController::StartLoads() {
@@ -260,7 +302,7 @@ void OutputController::HandleResult(size_t index, SharedSummary summary) {
   if (is_complete_) return;
   const SharedSummary previous = outputs_[index].summary;
   const bool has_other_records =
-      previous != nullptr && previous->runs().checksum() != summary->runs().checksum();
+      previous != nullptr && ComputeTaskChecksum(*previous) != ComputeTaskChecksum(*summary);
   const bool has_other_bytes = IsWrittenInParts(index) && index >= written_count_ &&
                                index < appended_count_ &&
                                !HaveEqualDigests(previous->output(), summary->output());
@@ -279,6 +321,7 @@ void OutputController::HandleResult(size_t index, SharedSummary summary) {
 void OutputController::HandleFailure(const proto::TaskSummary& report, uint64_t start_time) {
   const Loss loss = losses_.RecordFailure(report, start_time);
   if (shuffle_.has_value()) shuffle_->ApplyLoss(loss);
+  if (duplicates_.has_value()) duplicates_->ApplyLoss(loss);
   for (Producer& output : outputs_) {
     if (loss.Affects(output)) output.state = Producer::kMissing;
   }
@@ -288,6 +331,7 @@ void OutputController::HandleFailure(const proto::TaskSummary& report, uint64_t 
 // A read that has moved across the bound of a merged range would be lost or duplicated.
 void OutputController::DiscardRanges(size_t changed_index) {
   ++record_version_;
+  if (duplicates_.has_value()) duplicates_->DiscardDecisions();
   loads_.clear();
   for (size_t index = GetTaskCount(); index < outputs_.size(); ++index) RemoveOutput(index);
   if (appended_count_ > GetTaskCount()) DiscardWrittenBytes(changed_index);
@@ -358,6 +402,9 @@ void OutputController::RemoveOutput(size_t index) {
   if (output.summary->has_file()) io_.RemoveFile(output.summary->file());
   const auto remainder = std::make_shared<proto::TaskSummary>();
   remainder->set_range_checksum(output.summary->range_checksum());
+  if (duplicates_.has_value()) {
+    *remainder->mutable_duplicate_counts() = output.summary->duplicate_counts();
+  }
   output = {Producer::kMissing, remainder};
 }
 

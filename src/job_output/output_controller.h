@@ -1,5 +1,6 @@
 #pragma once
 
+#include "job_output/duplicate_planner.h"
 #include "job_output/part_scheduler.h"
 #include "job_output/shuffle_planner.h"
 
@@ -7,6 +8,7 @@ namespace flockfork {
 
 struct OutputOptions {
   bool is_sorted = false;
+  std::optional<uint32_t> optical_distance;  // Set if a sorted job marks duplicates.
   // Without limits, no part is planned, and AppendOutput writes each output.
   std::optional<PartLimits> part_limits;
   size_t clone_count = 1;
@@ -20,6 +22,16 @@ struct OutputOptions {
   bool has_task_files = false;
   // They cannot be replaced, so a repeated task with the same records counts as equal.
   bool has_piped_task_files = false;
+};
+
+struct SortProgress {
+  size_t lost_task_count = 0;  // The alignment tasks that are running again.
+  size_t recomputed_task_count = 0;
+  // The other counts are 0 until all alignment tasks have finished.
+  size_t decision_count = 0;
+  size_t finished_decision_count = 0;
+  size_t range_count = 0;
+  size_t written_range_count = 0;
 };
 
 // A sans-IO state machine that takes a job's alignment tasks to its complete output. It handles
@@ -42,11 +54,9 @@ class OutputController {
   const absl::Status& GetError() const { return error_; }
   void StopOutput(const absl::Status& error) { error_.Update(error); }
 
-  size_t GetRangeCount() const { return outputs_.size() - GetTaskCount(); }
-  size_t GetAppendedRangeCount() const {
-    return appended_count_ - std::min(appended_count_, GetTaskCount());
-  }
-  size_t GetRecomputedTaskCount() const { return recomputed_task_count_; }
+  SortProgress GetSortProgress() const;
+  // Returns the terms of the duplication metrics. Requires IsComplete.
+  std::vector<const proto::DuplicateCounts*> ListDuplicateCounts() const;
 
  private:
   // What an alignment task adds to the limits, until its output is written.
@@ -62,6 +72,7 @@ class OutputController {
 
   // Starts the operations that are due. Each event ends with it.
   void StartOperations();
+  void StartShuffle();
   void StartAlignTask(size_t index);
   void StartMissingTasks();
   void StartMergeTask(size_t index);
@@ -87,6 +98,7 @@ class OutputController {
   LossTracker losses_{io_};
   std::deque<Producer> outputs_;
   std::optional<ShufflePlanner> shuffle_;  // Once all alignment tasks are appended.
+  std::optional<DuplicatePlanner> duplicates_;
   std::optional<PartScheduler> parts_;
   absl::Status error_;
   bool has_last_task_ = false;
@@ -100,6 +112,7 @@ class OutputController {
 
   std::set<size_t> missing_indexes_;  // Of the outputs that are needed, and have no running task.
   size_t running_merge_count_ = 0;
+  size_t running_repeat_count_ = 0;
   size_t recomputed_task_count_ = 0;
   uint64_t record_version_ = 0;  // Changes with the records of any run.
 

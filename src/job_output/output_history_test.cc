@@ -28,6 +28,12 @@ void DrawJob(SimulatedPool& pool) {
                               .min_bytes = 1 + pool.DrawNumber(60)};
 }
 
+void DrawMarkingJob(SimulatedPool& pool) {
+  DrawJob(pool);
+  pool.options.is_sorted = true;
+  pool.options.optical_distance = 100;
+}
+
 void InjectFault(SimulatedPool& pool) {
   const std::string host = pool.DrawHost();
   const std::string other_host = pool.DrawHost();
@@ -69,19 +75,29 @@ void FinishAndCheckJob(SimulatedPool& pool) {
                       std::back_inserter(expected_records));
   }
   if (pool.options.is_sorted) std::ranges::sort(expected_records);
+  if (pool.options.optical_distance.has_value()) {
+    const SimulatedPool::Records duplicates = SimulatedPool::FindDuplicates(expected_records);
+    SimulatedPool::MarkDuplicates(duplicates, expected_records);
+    size_t duplicate_count = 0;
+    for (const proto::DuplicateCounts* counts : pool.controller->ListDuplicateCounts()) {
+      for (const uint64_t count : counts->record_counts()) duplicate_count += count;
+    }
+    ASSERT_EQ(duplicate_count, duplicates.size());
+  }
   ASSERT_TRUE(records == expected_records);
   for (size_t index = 0; pool.options.has_task_files && index < pool.task_count; ++index) {
     ASSERT_EQ(pool.file_checksums.at(index),
-              SimulatedPool::ComputeChecksum(SimulatedPool::MakeRecords(index, variants[index])));
+              SimulatedPool::ComputeChecksum(SimulatedPool::MakeRecords(index, variants[index]),
+                                             pool.options.optical_distance.has_value()));
   }
   ASSERT_TRUE(pool.restart_count == 0 || !pool.is_deterministic);
 }
 
-TEST(OutputHistoryTest, OutputIsExactAfterAnyFaultsAndCrashes) {
+void CheckFaultHistories(void (*draw_job)(SimulatedPool&), uint32_t history_count) {
   size_t restart_count = 0;
-  for (uint32_t seed = 0; seed < kHistoryCount; ++seed) {
+  for (uint32_t seed = 0; seed < history_count; ++seed) {
     SimulatedPool pool(seed);
-    DrawJob(pool);
+    draw_job(pool);
     pool.StartController();
     const uint64_t crash_step = pool.DrawNumber(8 * pool.task_count);
     const uint64_t fault_interval = 2 + pool.DrawNumber(30);
@@ -92,24 +108,50 @@ TEST(OutputHistoryTest, OutputIsExactAfterAnyFaultsAndCrashes) {
     // A host that the controller cannot reach gets no tasks. Other links stay broken.
     std::erase_if(pool.broken_links, [](const auto& link) { return link.first.empty(); });
     ASSERT_NO_FATAL_FAILURE(FinishAndCheckJob(pool)) << "seed=" << seed;
+    const SortProgress progress = pool.controller->GetSortProgress();
+    ASSERT_EQ(progress.written_range_count, progress.range_count) << "seed=" << seed;
+    ASSERT_EQ(progress.finished_decision_count, progress.decision_count) << "seed=" << seed;
     restart_count += pool.restart_count;
   }
-  EXPECT_GT(restart_count, kHistoryCount / 100);
+  EXPECT_GT(restart_count, history_count / 100);
+}
+
+TEST(OutputHistoryTest, OutputIsExactAfterAnyFaultsAndCrashes) {
+  CheckFaultHistories(DrawJob, kHistoryCount);
+}
+
+TEST(OutputHistoryTest, DuplicatesAndTheirCountAreExactAfterAnyFaultsAndCrashes) {
+  CheckFaultHistories(DrawMarkingJob, kHistoryCount / 4);
+}
+
+void RunWithTakeovers(SimulatedPool& pool) {
+  pool.options.max_retained_bytes = UINT64_MAX;
+  for (int controller_count = 0; controller_count < 3; ++controller_count) {
+    pool.StartController();
+    for (uint64_t count = pool.DrawNumber(12 * pool.task_count); count > 0; --count) pool.RunStep();
+  }
+  FinishAndCheckJob(pool);
+}
+
+TEST(OutputHistoryTest, SuccessorRepeatsNoFinishedDecision) {
+  for (uint32_t seed = 0; seed < kHistoryCount / 40; ++seed) {
+    SimulatedPool pool(seed);
+    DrawMarkingJob(pool);
+    ASSERT_NO_FATAL_FAILURE(RunWithTakeovers(pool)) << "seed=" << seed;
+    ASSERT_EQ(pool.align_run_count + pool.decision_run_count + pool.merge_run_count,
+              pool.controller->ListDuplicateCounts().size())
+        << "seed=" << seed;
+  }
 }
 
 TEST(OutputHistoryTest, SuccessorRepeatsNoFinishedAlignmentOrMerge) {
   for (uint32_t seed = 0; seed < kHistoryCount / 10; ++seed) {
     SimulatedPool pool(seed);
     DrawJob(pool);
-    pool.options.max_retained_bytes = UINT64_MAX;
-    for (int controller_count = 0; controller_count < 3; ++controller_count) {
-      pool.StartController();
-      for (uint64_t count = pool.DrawNumber(12 * pool.task_count); count > 0; --count)
-        pool.RunStep();
-    }
-    ASSERT_NO_FATAL_FAILURE(FinishAndCheckJob(pool)) << "seed=" << seed;
+    ASSERT_NO_FATAL_FAILURE(RunWithTakeovers(pool)) << "seed=" << seed;
     ASSERT_EQ(pool.align_run_count, pool.task_count) << "seed=" << seed;
-    ASSERT_EQ(pool.merge_run_count, pool.controller->GetRangeCount()) << "seed=" << seed;
+    ASSERT_EQ(pool.merge_run_count, pool.controller->GetSortProgress().range_count)
+        << "seed=" << seed;
   }
 }
 

@@ -18,8 +18,30 @@ struct Splitter {
   }
 };
 
-// Returns the ascending bounds of ranges with about equal sizes, which cover all keys. `samples`
+// Returns the ascending bounds of ranges with similar sizes, which cover all keys. `samples`
 // has one element for each kSampleIntervalBytes.
 std::vector<Splitter> SelectSplitters(std::vector<Splitter> samples);
+
+// Returns the index of the range that contains `position`.
+inline size_t FindRange(const std::vector<Splitter>& splitters, const Splitter& position) {
+  return std::ranges::upper_bound(splitters, position) - splitters.begin() - 1;
+}
+
+template <typename Request>
+void AddSplitters(const std::vector<Splitter>& splitters, Request& request) {
+  for (const Splitter& splitter : splitters) {
+    request.add_splitter_keys(splitter.key);
+    request.add_splitter_task_indexes(splitter.task_index);
+  }
+}
+
+template <typename Request>
+std::vector<Splitter> ParseSplitters(const Request& request) {
+  std::vector<Splitter> splitters(request.splitter_keys_size());
+  for (int index = 0; index < request.splitter_keys_size(); ++index) {
+    splitters[index] = {request.splitter_keys(index), request.splitter_task_indexes(index)};
+  }
+  return splitters;
+}
 
 }  // namespace flockfork

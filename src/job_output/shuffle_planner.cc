@@ -5,29 +5,40 @@
 namespace flockfork {
 namespace {
 
-// A partition task holds the block tables of its runs, of up to 160 KiB each.
+// A partition task holds the block tables of its runs, of about 300 KiB each at most.
 constexpr uint32_t kMaxRunsPerGroup = 256;
 
 }  // namespace
 
-ShufflePlanner::ShufflePlanner(const std::deque<Producer>& tasks, OutputIo& io, LossTracker& losses,
-                               FailureHandler on_failure, std::function<void()> on_change)
+std::vector<Splitter> SplitRuns(const std::deque<Producer>& tasks, RunGetter get_runs,
+                                bool can_split_key) {
+  std::vector<Splitter> samples;
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    for (const SortKey key : std::invoke(get_runs, tasks[index].summary).samples()) {
+      samples.push_back({key, can_split_key ? index : 0});
+    }
+  }
+  return SelectSplitters(std::move(samples));
+}
+
+ShufflePlanner::ShufflePlanner(const std::deque<Producer>& tasks, RunGetter get_runs,
+                               std::vector<Splitter> splitters, ShuffleContext context)
     : tasks_(tasks),
       task_count_(tasks.size()),
-      io_(io),
-      losses_(losses),
-      on_failure_(std::move(on_failure)),
-      on_change_(std::move(on_change)) {
-  std::vector<Splitter> samples;
+      get_runs_(get_runs),
+      splitters_(std::move(splitters)),
+      context_(std::move(context)) {
   std::set<std::string_view> hosts;
-  for (size_t index = 0; index < task_count_; ++index) {
-    for (const SortKey key : tasks[index].summary->runs().samples())
-      samples.push_back({key, index});
-    hosts.insert(tasks[index].summary->host());
-    ungrouped_indexes_.insert(index);
+  for (const Producer& task : tasks) {
+    if (task.summary != nullptr) hosts.insert(task.summary->host());
   }
-  splitters_ = SelectSplitters(std::move(samples));
   host_count_ = hosts.size();
+  DiscardTables();
+}
+
+void ShufflePlanner::DiscardTables() {
+  groups_.clear();
+  for (size_t index = 0; index < task_count_; ++index) ungrouped_indexes_.insert(index);
 }
 
 void ShufflePlanner::ApplyLoss(const Loss& loss) {
@@ -62,17 +73,18 @@ void ShufflePlanner::FormGroups() {
   std::map<std::string, std::shared_ptr<Group>> open_groups;
   for (const size_t index : std::exchange(ungrouped_indexes_, {})) {
     const proto::TaskSummary& summary = *tasks_[index].summary;
-    if (summary.runs().runs().empty()) continue;
+    const int run_count = std::invoke(get_runs_, summary).runs_size();
+    if (run_count == 0) continue;
     std::shared_ptr<Group>& group = open_groups[summary.file().host()];
     if (group == nullptr || group->run_count >= kMaxRunsPerGroup) {
       group = groups_.emplace_back(std::make_shared<Group>(Group{summary.file().host()}));
     }
     group->task_indexes.push_back(index);
-    group->run_count += summary.runs().runs_size();
+    group->run_count += run_count;
   }
   std::vector<uint64_t> checksums(task_count_);
   for (size_t index = 0; index < task_count_; ++index) {
-    checksums[index] = tasks_[index].summary->runs().checksum();
+    checksums[index] = ComputeTaskChecksum(*tasks_[index].summary);
   }
   record_digest_ = ComputeDigest(ViewBytes(checksums));
 }
@@ -84,23 +96,21 @@ void ShufflePlanner::StartPartitionTask(const std::shared_ptr<Group>& group) {
     proto::PartitionRequest::Task& task = *request.add_tasks();
     task.set_task_index(index);
     task.set_file_id(tasks_[index].summary->file().file_id());
-    *task.mutable_runs() = tasks_[index].summary->runs().runs();
+    *task.mutable_runs() = std::invoke(get_runs_, tasks_[index].summary).runs();
   }
-  for (const Splitter& splitter : splitters_) {
-    request.add_splitter_keys(splitter.key);
-    request.add_splitter_task_indexes(splitter.task_index);
-  }
+  AddSplitters(splitters_, request);
   group->table.state = Producer::kRunning;
-  const auto on_finish = [this, group, start_time = losses_.GetTime()](SharedSummary summary) {
+  const auto on_finish = [this, group,
+                          start_time = context_.losses.GetTime()](SharedSummary summary) {
     if (summary->has_failure()) {
       group->table.state = Producer::kMissing;
-      on_failure_(*summary, start_time);
+      context_.on_failure(*summary, start_time);
     } else {
-      losses_.RecordResult(group->table, std::move(summary));
+      context_.losses.RecordResult(group->table, std::move(summary));
     }
-    on_change_();
+    context_.on_change();
   };
-  io_.RunPartitionTask(std::move(request), on_finish);
+  context_.io.RunPartitionTask(std::move(request), on_finish);
 }
 
 proto::MergeRequest ShufflePlanner::DescribeRange(size_t range_index) const {

@@ -7,22 +7,43 @@
 
 namespace flockfork {
 
+// Selects one kind of a task's runs.
+using RunGetter = const proto::RunSummary& (proto::TaskSummary::*)() const;
+
+struct ShuffleContext {
+  OutputIo& io;
+  LossTracker& losses;
+  std::function<void(const proto::TaskSummary&, uint64_t start_time)> on_failure;
+  std::function<void()> on_change;  // Runs after each task, and after `on_failure`.
+};
+
+// Selects splitters from the samples of `tasks`. With `can_split_key`, the entries that different
+// tasks have for one key can be in different ranges.
+std::vector<Splitter> SplitRuns(const std::deque<Producer>& tasks, RunGetter get_runs,
+                                bool can_split_key);
+
+// If this is equal for two runs of an alignment task, one can replace the other.
+inline uint64_t ComputeTaskChecksum(const proto::TaskSummary& summary) {
+  return summary.runs().checksum() + summary.signatures().checksum();
+}
+
 // Keeps a slice table for each group of sorted runs, so that a merge request names the groups
 // instead of the runs. See journal/sort-shuffle.md.
 class ShufflePlanner {
  public:
-  using FailureHandler = std::function<void(const proto::TaskSummary&, uint64_t start_time)>;
+  // The runs are those of the current elements of `tasks`.
+  ShufflePlanner(const std::deque<Producer>& tasks, RunGetter get_runs,
+                 std::vector<Splitter> splitters, ShuffleContext context);
 
-  // `tasks` starts with the alignment tasks, each of which has a summary. `on_change` runs after
-  // each partition task, and after `on_failure`.
-  ShufflePlanner(const std::deque<Producer>& tasks, OutputIo& io, LossTracker& losses,
-                 FailureHandler on_failure, std::function<void()> on_change);
-
+  const std::vector<Splitter>& GetSplitters() const { return splitters_; }
   size_t GetRangeCount() const { return splitters_.size() - 1; }
   size_t GetHostCount() const { return host_count_; }
+  size_t GetMaxMergeCount() const { return kMergesPerHost * host_count_; }
 
   // Drops the tables that are lost, or that name lost runs. Call it before those become missing.
   void ApplyLoss(const Loss& loss);
+  // Call it if all runs are replaced.
+  void DiscardTables();
   // Starts partition tasks once no run is missing. Returns whether ranges can be merged.
   bool PrepareTables();
 
@@ -31,6 +52,9 @@ class ShufflePlanner {
   std::string ComputeContentKey(size_t range_index) const;
 
  private:
+  // Enough for the cores of a large host.
+  static constexpr size_t kMergesPerHost = 8;
+
   struct Group {
     std::string host;
     std::vector<size_t> task_indexes;
@@ -43,11 +67,9 @@ class ShufflePlanner {
 
   const std::deque<Producer>& tasks_;
   const size_t task_count_;
-  OutputIo& io_;
-  LossTracker& losses_;
-  const FailureHandler on_failure_;
-  const std::function<void()> on_change_;
-  std::vector<Splitter> splitters_;
+  const RunGetter get_runs_;
+  const std::vector<Splitter> splitters_;
+  const ShuffleContext context_;
   size_t host_count_ = 0;
   std::set<size_t> ungrouped_indexes_;
   std::vector<std::shared_ptr<Group>> groups_;

@@ -14,8 +14,10 @@ struct SimulatedRecord {
   uint8_t key = 0;
   uint8_t task_index = 0;
   uint8_t ordinal = 0;
-  uint8_t variant = 0;
+  uint8_t variant : 7 = 0;
+  uint8_t is_duplicate : 1 = 0;
 
+  SortKey GetSetKey() const { return (key + 2 * ordinal) % 13; }
   auto operator<=>(const SimulatedRecord&) const = default;
 };
 
@@ -33,18 +35,41 @@ class SimulatedPool final : private OutputIo {
   static Records MakeRecords(uint8_t task_index, uint8_t variant) {
     Records records;
     for (uint8_t ordinal = 0; ordinal != (task_index * 5 + 6) % 8; ++ordinal) {
-      const auto key = static_cast<uint8_t>((task_index * 7 + ordinal * 3 + variant) % 10);
+      const auto key = static_cast<uint8_t>((task_index * 7 + ordinal * 3 + variant % 3) % 10);
       records.push_back({key, task_index, ordinal, variant});
     }
+    // This variant differs from the first only in its order.
+    if (variant == 3 && !records.empty()) std::swap(records.front().key, records.back().key);
     return records;
   }
 
-  static uint64_t ComputeChecksum(const Records& records) {
+  static uint64_t ComputeChecksum(const Records& records, bool ignores_order) {
     uint64_t checksum = 0;
-    for (const SimulatedRecord& record : records) {
+    for (SimulatedRecord record : records) {
+      if (ignores_order) record = {record.key, record.task_index};
       checksum += std::hash<std::string_view>()(ViewBytes(record));
     }
     return checksum;
+  }
+
+  // Returns all but the least record of each set.
+  static Records FindDuplicates(Records records) {
+    std::ranges::sort(records);
+    std::set<SortKey> set_keys;
+    Records duplicates;
+    for (const SimulatedRecord& record : records) {
+      if (!set_keys.insert(record.GetSetKey()).second) duplicates.push_back(record);
+    }
+    return duplicates;
+  }
+
+  static void MarkDuplicates(const Records& duplicates, Records& records) {
+    for (SimulatedRecord& record : records) {
+      const auto has_same_id = [&record](const SimulatedRecord& duplicate) {
+        return duplicate.task_index == record.task_index && duplicate.ordinal == record.ordinal;
+      };
+      if (std::ranges::any_of(duplicates, has_same_id)) record.is_duplicate = 1;
+    }
   }
 
   // Ends the previous controller, as in a crash.
@@ -96,6 +121,7 @@ class SimulatedPool final : private OutputIo {
   OutputOptions options;
   size_t task_count = 1;
   size_t host_count = 1;
+  uint32_t core_count = 6;
   bool is_deterministic = true;
   // Pairs of a reader and a holder. An empty name stands for all readers.
   std::set<std::pair<std::string, std::string>> broken_links;
@@ -104,9 +130,11 @@ class SimulatedPool final : private OutputIo {
   std::optional<OutputController> controller;
   size_t align_run_count = 0;
   size_t merge_run_count = 0;
+  size_t decision_run_count = 0;
   size_t restart_count = 0;
   size_t max_merge_request_bytes = 0;
   std::vector<uint64_t> file_checksums;  // Of the run of each task whose files are used.
+  size_t max_pending_merge_count = 0;    // Only valid without a takeover.
 
  private:
   struct File {
@@ -188,6 +216,8 @@ class SimulatedPool final : private OutputIo {
     return bytes;
   }
 
+  bool MarksDuplicates() const { return options.optical_distance.has_value(); }
+
   void SetReadPolicy(const proto::ReadPolicy& /*policy*/) override {}
   void ExcludeWorker(uint64_t worker_id) override {
     if (worker_id >= first_worker_id_) excluded_worker_ids_.insert(worker_id);
@@ -197,13 +227,19 @@ class SimulatedPool final : private OutputIo {
     FF_CHECK(!released_task_indexes_.contains(task_index));
     RunTask(absl::StrCat(task_index), on_finish, [=, this](proto::TaskSummary& summary) {
       ++align_run_count;
-      const Records records = MakeRecords(task_index, is_deterministic ? 0 : DrawNumber(3));
+      const Records records =
+          MakeRecords(task_index, is_deterministic ? 0 : DrawNumber(MarksDuplicates() ? 4 : 3));
       if (!options.is_sorted) return StoreOutput(records, summary);
       CreateFile(ViewBytes(records), summary);
       *summary.mutable_details()->mutable_file() = summary.file();
       if (!records.empty()) summary.mutable_runs()->add_runs();
       for (const SimulatedRecord& record : records) summary.mutable_runs()->add_samples(record.key);
-      summary.mutable_runs()->set_checksum(ComputeChecksum(records));
+      summary.mutable_runs()->set_checksum(ComputeChecksum(records, MarksDuplicates()));
+      if (!MarksDuplicates()) return;
+      proto::RunSummary& signatures = *summary.mutable_signatures();
+      *signatures.mutable_runs() = summary.runs().runs();
+      for (const SimulatedRecord& record : records) signatures.add_samples(record.GetSetKey());
+      signatures.set_checksum(ComputeChecksum(records, /*ignores_order=*/false));
     });
   }
 
@@ -214,11 +250,25 @@ class SimulatedPool final : private OutputIo {
         if (ReadFile(request.host(), task.file_id(), summary) == nullptr) return;
       }
       CreateFile(table, summary);
+      summary.set_core_count(core_count);
     });
+  }
+
+  void StoreDuplicateList(Records duplicates, const proto::MergeRequest& request,
+                          proto::TaskSummary& summary) {
+    ++decision_run_count;
+    if (duplicates.empty()) return;
+    const std::vector<Splitter> splitters = ParseSplitters(request.decision());
+    for (SimulatedRecord& record : duplicates)
+      record.key = FindRange(splitters, {record.key, record.task_index});
+    CreateFile(ViewBytes(duplicates), summary);
+    summary.mutable_duplicate_list()->add_runs();
+    summary.mutable_duplicate_counts()->add_record_counts(duplicates.size());
   }
 
   void MergeRange(const proto::MergeRequest& request, proto::TaskSummary& summary) {
     Records range;
+    Records duplicates;
     for (const proto::MergeRequest::SliceTable& name : request.tables()) {
       const std::string* content = ReadFile(name.file().host(), name.file().file_id(), summary);
       proto::PartitionRequest table;
@@ -232,21 +282,29 @@ class SimulatedPool final : private OutputIo {
         if (content == nullptr) return;
         for (std::string_view bytes = *content; !bytes.empty();) {
           const auto record = TakeValue<SimulatedRecord>(bytes);
-          const Splitter position{record.key, task.task_index()};
-          if (position >= get_splitter(0) && position < get_splitter(1)) range.push_back(record);
+          const Splitter position{request.has_decision() ? record.GetSetKey() : record.key,
+                                  task.task_index()};
+          if (position < get_splitter(0) || position >= get_splitter(1)) continue;
+          (name.has_duplicate_lists() ? duplicates : range).push_back(record);
         }
       }
     }
+    if (request.has_decision()) return StoreDuplicateList(FindDuplicates(range), request, summary);
     ++merge_run_count;
     std::ranges::sort(range);
-    summary.set_range_checksum(ComputeChecksum(range));
+    summary.set_range_checksum(ComputeChecksum(range, MarksDuplicates()));
+    MarkDuplicates(duplicates, range);
     StoreOutput(range, summary);
   }
 
   void RunMergeTask(proto::MergeRequest request, const std::string& content_key,
                     SummaryCallback on_finish) override {
     max_merge_request_bytes = std::max(max_merge_request_bytes, request.ByteSizeLong());
-    RunTask(content_key, on_finish, std::bind_front(&SimulatedPool::MergeRange, this, request));
+    max_pending_merge_count = std::max(max_pending_merge_count, ++pending_merge_count_);
+    RunTask(content_key, on_finish, [=, this](proto::TaskSummary& summary) {
+      --pending_merge_count_;
+      MergeRange(request, summary);
+    });
   }
 
   void WritePart(proto::WriteRequest request, bool is_local, SummaryCallback on_finish) override {
@@ -338,6 +396,7 @@ class SimulatedPool final : private OutputIo {
   std::mt19937_64 generator_;
   std::vector<std::function<void()>> events_;
   std::map<uint64_t, File> files_;
+  size_t pending_merge_count_ = 0;
   uint64_t next_id_ = 1;
   uint64_t first_worker_id_ = 0;
   std::set<uint64_t> excluded_worker_ids_;

@@ -45,8 +45,8 @@ void SetTemporaryFileObserver(std::function<void(const std::string&)> observe) {
   GetTemporaryFileObserver() = std::move(observe);
 }
 
-absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool allows_gzip) {
-  return OpenDestination(path, OutputFormatCheck::Create(path, allows_gzip));
+absl::StatusOr<OutputFile> OutputFile::Create(const std::string& path, bool is_encoded) {
+  return OpenDestination(path, OutputFormatCheck::Create(path, is_encoded));
 }
 
 absl::StatusOr<OutputFile> OutputFile::CreateUnchecked(const std::string& path) {

@@ -31,8 +31,8 @@ class OutputFile {
  public:
   static constexpr size_t kMaxBufferBytes = SpliceBuffer::kCapacityBytes;
 
-  // The path "-" selects standard output. OutputFormatCheck defines `allows_gzip`.
-  static absl::StatusOr<OutputFile> Create(const std::string& path, bool allows_gzip = false);
+  // The path "-" selects standard output. OutputFormatCheck defines `is_encoded`.
+  static absl::StatusOr<OutputFile> Create(const std::string& path, bool is_encoded = false);
 
   // Like Create, for content of any format, whatever the extension of `path` is.
   static absl::StatusOr<OutputFile> CreateUnchecked(const std::string& path);

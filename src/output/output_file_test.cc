@@ -43,8 +43,8 @@ class OutputDestinationTest : public testing::Test {
   }
 
   static absl::Status WriteOutput(const std::string& path, const std::string& text = "new",
-                                  bool allows_gzip = false) {
-    FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::Create(path, allows_gzip));
+                                  bool is_encoded = false) {
+    FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::Create(path, is_encoded));
     for (const char& byte : text) FF_RETURN_IF_ERROR(output.Write({&byte, 1}));
     return output.Commit();
   }
@@ -59,9 +59,9 @@ TEST_F(OutputDestinationTest, CommitDeletesIndexesOfTheEarlierFile) {
   std::filesystem::create_symlink("o.bam", GetPath("link.bam"));
   const auto names = {"o.bam.bai", "o.bam.csi", "o.bai", "o.bam.gzi", "link.bam.bai"};
   for (const char* name : names) ASSERT_OK(WriteTextFile(GetPath(name), "earlier"));
-  OutputFile::Create(GetPath("link.bam"), /*allows_gzip=*/true)->Discard();
+  OutputFile::Create(GetPath("link.bam"), /*is_encoded=*/true)->Discard();
   for (const char* name : names) EXPECT_TRUE(exists(GetPath(name))) << name;
-  ASSERT_OK(WriteOutput(GetPath("link.bam"), "\x1f\x8b\x08\x04 data", /*allows_gzip=*/true));
+  ASSERT_OK(WriteOutput(GetPath("link.bam"), "\x1f\x8b\x08\x04 data", /*is_encoded=*/true));
   for (const char* name : names) EXPECT_FALSE(exists(GetPath(name))) << name;
 }
 
@@ -165,14 +165,14 @@ TEST_F(OutputDestinationTest, RefusesExtensionOfAnotherFormat) {
   }
   for (const char* name : {"out.bam", "out.gz", "out.zst", "out.bz2", "out.xz"}) {
     for (const char* text : {"@HD\t", ""}) {
-      EXPECT_TRUE(absl::IsInvalidArgument(WriteOutput(GetPath(name), text, /*allows_gzip=*/true)));
+      EXPECT_TRUE(absl::IsInvalidArgument(WriteOutput(GetPath(name), text, /*is_encoded=*/true)));
       EXPECT_FALSE(exists(GetPath(name))) << name;
     }
   }
 }
 
 TEST_F(OutputDestinationTest, AcceptsExtensionOfTheFormatThatTheProgramWrites) {
-  EXPECT_OK(WriteOutput(GetPath("out.gz"), "\x1f\x8b...", /*allows_gzip=*/true));
+  EXPECT_OK(WriteOutput(GetPath("out.gz"), "\x1f\x8b...", /*is_encoded=*/true));
   EXPECT_OK(WriteOutput(GetPath("out.bz2"), "BZh9..."));
   EXPECT_OK(WriteOutput(GetPath("reads.fq.gz.sam")));
 }

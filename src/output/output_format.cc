@@ -15,10 +15,11 @@ struct BinaryFormat {
 };
 
 constexpr std::string_view kGzipMagic = "\x1f\x8b";
+constexpr std::string_view kCramMagic = "CRAM";
 constexpr BinaryFormat kBinaryFormats[] = {
     {".bam", "BAM", "samtools view -b -o", kGzipMagic},
     {".ubam", "BAM", "samtools view -b -o"},
-    {".cram", "CRAM", "samtools view -C -T REFERENCE -o"},
+    {".cram", "CRAM", "samtools view -C -T REFERENCE -o", kCramMagic},
     {".bcf", "BCF", "bcftools view -Ob -o"},
     {".zip", "zip", "zip >"},
     {".gz", "gzip", "bgzip >", kGzipMagic},
@@ -35,7 +36,7 @@ constexpr BinaryFormat kBinaryFormats[] = {
 }  // namespace
 
 absl::StatusOr<OutputFormatCheck> OutputFormatCheck::Create(const std::filesystem::path& path,
-                                                            bool allows_gzip) {
+                                                            bool is_encoded) {
   const std::string extension = absl::AsciiStrToLower(path.extension().native());
   const BinaryFormat* format =
       std::ranges::find(kBinaryFormats, extension, &BinaryFormat::extension);
@@ -46,7 +47,8 @@ absl::StatusOr<OutputFormatCheck> OutputFormatCheck::Create(const std::filesyste
       "--output %s names a %s file, but flockfork map does not convert to that format; "
       "choose another extension, or use --output - and pipe it into `%s %s`",
       path.string(), format->name, format->encoder, path.string()));
-  if (format->magic.empty() || (format->magic == kGzipMagic && !allows_gzip)) {
+  const bool needs_encoder = format->magic == kGzipMagic || format->magic == kCramMagic;
+  if (format->magic.empty() || (needs_encoder && !is_encoded)) {
     return check.mismatch_error_;
   }
   return check;

@@ -13,10 +13,10 @@ class OutputFormatCheck {
  public:
   OutputFormatCheck() = default;  // Accepts every output.
 
-  // Fails if no merged output can have the format of `path`. `allows_gzip` says whether the output
-  // is encoded as BAM or BGZF.
+  // Fails if no merged output can have the format of `path`. `is_encoded` says whether the output
+  // is encoded as BAM, CRAM or BGZF.
   static absl::StatusOr<OutputFormatCheck> Create(const std::filesystem::path& path,
-                                                  bool allows_gzip);
+                                                  bool is_encoded);
 
   // Takes the output in pieces of any size.
   absl::Status CheckText(std::string_view text);

@@ -142,13 +142,16 @@ bool IsSameFile(const std::filesystem::path& path, const std::filesystem::path& 
 
 std::vector<std::string> ListIndexPaths(const std::filesystem::path& path) {
   std::vector<std::string> index_paths;
-  for (const char* suffix : {".bai", ".csi", ".sbi", ".tbi", ".gzi", ".fai"}) {
+  for (const char* suffix : {".bai", ".csi", ".crai", ".sbi", ".tbi", ".gzi", ".fai"}) {
     index_paths.push_back(path.native() + suffix);
   }
   if (absl::EqualsIgnoreCase(path.extension().native(), ".bam")) {
     for (const char* extension : {".bai", ".csi"}) {
       index_paths.push_back(std::filesystem::path(path).replace_extension(extension));
     }
+  }
+  if (absl::EqualsIgnoreCase(path.extension().native(), ".cram")) {
+    index_paths.push_back(std::filesystem::path(path).replace_extension(".crai"));
   }
   return index_paths;
 }

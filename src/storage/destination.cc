@@ -47,7 +47,7 @@ absl::Status AddUrl(const absl::Status& status, const std::string& name) {
 // `bytes` are the first part.
 absl::Status CheckFormat(const proto::Destination& destination, std::string_view bytes) {
   FF_ASSIGN_OR_RETURN(OutputFormatCheck check,
-                      OutputFormatCheck::Create(destination.name(), /*allows_gzip=*/true));
+                      OutputFormatCheck::Create(destination.name(), /*is_encoded=*/true));
   FF_RETURN_IF_ERROR(check.CheckText(bytes));
   return check.CheckEnd();
 }
@@ -161,7 +161,7 @@ bool IsStreamOutput(const std::string& name) {
 absl::StatusOr<proto::Destination> BeginDestination(const std::string& name,
                                                     const DestinationOptions& options,
                                                     const StorageAccess& access) {
-  FF_RETURN_IF_ERROR(OutputFormatCheck::Create(name, /*allows_gzip=*/true).status());
+  FF_RETURN_IF_ERROR(OutputFormatCheck::Create(name, /*is_encoded=*/true).status());
   proto::Destination destination;
   destination.set_name(name);
   destination.set_epoch(options.epoch);

@@ -29,6 +29,9 @@ struct DestinationOptions {
   bool outlives_process = false;
 };
 
+// The suffixes of the indexes that jobs publish.
+inline constexpr const char* kOutputIndexSuffixes[] = {".bai", ".csi", ".crai"};
+
 struct OutputIndex {
   std::string suffix;  // Such as ".bai". Empty for no index.
   std::string content;

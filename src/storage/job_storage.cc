@@ -18,14 +18,16 @@ bool IsStreamInput(const std::string& path) {
          (stat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode));
 }
 
-absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const std::string& name) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name));
+absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const std::string& name,
+                                                                        InputRole role) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name, role));
   return input->location;
 }
 
 absl::StatusOr<std::string> JobStorage::ConfirmInputVersion(const std::string& name,
-                                                            const std::string* earlier_version) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name));
+                                                            const std::string* earlier_version,
+                                                            InputRole role) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name, role));
   if (!input->fd.IsValid() && !input->url_description.supports_ranges) {
     return absl::UnavailableError(absl::StrFormat(
         "input %s has changed into a stream, which has no version", RedactUrl(name)));
@@ -51,12 +53,13 @@ absl::StatusOr<std::string> JobStorage::ConfirmInputVersion(const std::string& n
 }
 
 absl::Status JobStorage::CheckInputDescriptor(const std::string& path, int fd) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(path));
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(path, InputRole::kLane));
   return input->fd.IsValid() ? CheckFileIdentity(input->file_version, fd) : absl::OkStatus();
 }
 
-absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url));
+absl::StatusOr<std::unique_ptr<InputStream>> JobStorage::OpenUrlStream(const std::string& url,
+                                                                       InputRole role) {
+  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(url, role));
   return flockfork::OpenUrlStream(input->url_description, [this] { return GetAccess(); });
 }
 
@@ -73,9 +76,11 @@ bool JobStorage::HasInputWithoutLocation() {
 
 absl::Status JobStorage::CheckInputs() {
   const absl::MutexLock lock(&mutex_);
-  for (const auto& [name, input] : inputs_) {
-    if (input.fd.IsValid())
-      FF_RETURN_IF_ERROR(CheckFileVersion(input.file_version, input.fd.Get()));
+  for (const auto* const inputs : {&inputs_, &references_}) {
+    for (const auto& [name, input] : *inputs) {
+      if (input.fd.IsValid())
+        FF_RETURN_IF_ERROR(CheckFileVersion(input.file_version, input.fd.Get()));
+    }
   }
   return absl::OkStatus();
 }
@@ -90,12 +95,14 @@ absl::Status JobStorage::CheckInputPaths() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name) {
+absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name,
+                                                               InputRole role) {
   const absl::MutexLock lock(&mutex_);
-  if (!inputs_.contains(name)) {
-    FF_ASSIGN_OR_RETURN(inputs_[name], IsUrl(name) ? OpenUrl(name) : OpenFile(name));
+  std::map<std::string, Input>& inputs = role == InputRole::kLane ? inputs_ : references_;
+  if (!inputs.contains(name)) {
+    FF_ASSIGN_OR_RETURN(inputs[name], IsUrl(name) ? OpenUrl(name) : OpenFile(name, role));
   }
-  return &inputs_.at(name);
+  return &inputs.at(name);
 }
 
 absl::StatusOr<JobStorage::Input> JobStorage::OpenUrl(const std::string& url) const {
@@ -109,7 +116,7 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenUrl(const std::string& url) co
   return input;
 }
 
-absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) {
+absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path, InputRole role) {
   Input input;
   if (IsStreamInput(path)) return input;
   input.fd.Reset(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -121,7 +128,7 @@ absl::StatusOr<JobStorage::Input> JobStorage::OpenFile(const std::string& path) 
   }
   proto::Location& location = input.location.emplace(input.file_version);
   if (data_path_ == DataPath::kSubmitter) location.clear_shared_file();
-  if (data_path_ == DataPath::kDirect) {
+  if (data_path_ == DataPath::kDirect && role == InputRole::kLane) {
     location.set_is_direct(true);
     if (!has_input_fallback_) return input;
     const absl::StatusOr<proto::JobFileName> job_file = lease_.PublishFile(input.fd.Get());

@@ -19,6 +19,9 @@ namespace flockfork {
 // Returns whether the lane `path` is "-", a descriptor link, a FIFO or a device.
 bool IsStreamInput(const std::string& path);
 
+// On every data path, hosts that lack the file of a reference read it from the controller's host.
+enum class InputRole { kLane, kReference };
+
 // A controller's access to the inputs and outputs of its job. Thread-safe.
 class JobStorage {
  public:
@@ -40,11 +43,13 @@ class JobStorage {
   // Returns the location of the lane `name`, whose version the first call fixes. Returns nothing if
   // only this process can read the lane, as for a stream, a URL for OpenUrlStream, or a file that
   // the daemon does not accept.
-  absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name);
+  absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name,
+                                                              InputRole role = InputRole::kLane);
   // Returns the version of that lane, without names or secrets, for a later controller. Fails if
   // the lane has none, or another one than `earlier_version`, unless that is null.
   absl::StatusOr<std::string> ConfirmInputVersion(const std::string& name,
-                                                  const std::string* earlier_version);
+                                                  const std::string* earlier_version,
+                                                  InputRole role = InputRole::kLane);
   // Fails if `fd` is not the file that ResolveInput has opened for the lane `path`.
   absl::Status CheckInputDescriptor(const std::string& path, int fd);
   // Returns the descriptor of that file, or -1 if the lane `name` has none.
@@ -53,7 +58,8 @@ class JobStorage {
   bool HasInputWithoutLocation();
 
   // Each stream starts at the first byte. It must not outlive this object.
-  absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(const std::string& url);
+  absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(const std::string& url,
+                                                             InputRole role = InputRole::kLane);
 
   // Fails if a file of ResolveInput has changed. Call it after the last read, before the commit.
   absl::Status CheckInputs();
@@ -74,16 +80,17 @@ class JobStorage {
     proto::Location file_version;
   };
 
-  absl::StatusOr<const Input*> FindInput(const std::string& name);
+  absl::StatusOr<const Input*> FindInput(const std::string& name, InputRole role);
   absl::StatusOr<Input> OpenUrl(const std::string& url) const;
-  absl::StatusOr<Input> OpenFile(const std::string& path);
+  absl::StatusOr<Input> OpenFile(const std::string& path, InputRole role);
 
   const DataPath data_path_;
   const std::shared_ptr<CredentialSource> credentials_;
   bool has_input_fallback_ = false;
   absl::Mutex mutex_;
   std::map<std::string, Input> inputs_ ABSL_GUARDED_BY(mutex_);
-  JobFileLease lease_;  // Uses the descriptors of inputs_.
+  std::map<std::string, Input> references_ ABSL_GUARDED_BY(mutex_);
+  JobFileLease lease_;  // Uses the descriptors of those two.
 };
 
 }  // namespace flockfork

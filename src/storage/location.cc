@@ -61,4 +61,17 @@ absl::Status ReadRange(const proto::Location& location, uint64_t offset,
   return ReadJobFile(location, offset, destination, access);
 }
 
+absl::StatusOr<std::string> RetryWhileUnreachable(
+    const std::function<absl::StatusOr<std::string>(const StorageAccess&)>& operation,
+    StorageAccess access) {
+  while (true) {
+    JobFileLosses losses;
+    access.losses = &losses;
+    absl::StatusOr<std::string> result = operation(access);
+    if (result.ok() || losses.unreachable_hosts.empty() || access.stop_token.stop_requested()) {
+      return result;
+    }
+  }
+}
+
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -341,7 +342,7 @@ class SharedOutput final : public DestinationStorage {
   // A concurrent job can have published one since ReplaceFile has looked.
   absl::Status RemoveOtherIndexes(const std::string& own_suffix,
                                   const PublishedOutput& output) const {
-    for (const char* suffix : {".bai", ".csi"}) {
+    for (const char* suffix : kOutputIndexSuffixes) {
       if (suffix == own_suffix) continue;
       FF_RETURN_IF_ERROR(RemoveEarlierIndex(file_.given_path() + suffix, output));
     }
@@ -422,7 +423,9 @@ absl::Status BeginSharedOutput(proto::Destination& destination) {
     return MakeErrnoError("cannot create the index of output %s in the directory %s",
                           destination.name(), index_directory);
   }
-  if (const std::string index_path = file.given_path() + ".bai";
+  if (const std::string index_path =
+          file.given_path() +
+          (absl::EndsWithIgnoreCase(destination.name(), ".bam") ? ".bai" : ".crai");
       destination.has_index() && access(index_path.c_str(), F_OK) != 0 && errno == ENAMETOOLONG) {
     return MakeErrnoError("cannot create the index of output %s", destination.name());
   }

@@ -61,7 +61,7 @@ absl::StatusOr<proto::TaskSummary> RunRequest(const proto::TaskInput& input,
                                               const StorageAccess& access,
                                               const JobFileReadOptions& options) {
   if (input.has_partition()) return BuildSliceTable(input.partition(), *access.job_files, options);
-  if (input.has_merge()) return MergeRange(input.merge(), *access.job_files, options);
+  if (input.has_merge()) return MergeRange(input.merge(), input.job(), access, options);
   const proto::WriteRequest& request = input.write();
   FF_ASSIGN_OR_RETURN(const std::string bytes, LoadPart(request, *access.job_files, options));
   proto::TaskSummary summary;

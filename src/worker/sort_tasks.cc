@@ -3,10 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 
+#include "base/machine.h"
 #include "base/spool_file.h"
 #include "genomics/alignments/encoder_process.h"
+#include "genomics/duplicates/duplicate_finder.h"
+#include "genomics/duplicates/duplicate_list.h"
 #include "job_output/range_planner.h"
 #include "job_output/stored_bytes.h"
+#include "worker/cram_tasks.h"
 #include "worker/output_tasks.h"
 
 namespace flockfork {
@@ -61,8 +65,9 @@ absl::StatusOr<std::vector<RunSlice>> ReadSlices(const proto::MergeRequest& requ
       return ReportCorruptFile(table.file().file_id(), options);
     }
     while (!row.empty()) {
-      const auto slice = TakeValue<RunSlice>(row);
+      auto slice = TakeValue<RunSlice>(row);
       if (slice.frame_bytes == 0) continue;
+      if (table.has_duplicate_lists()) slice.rank = kDuplicateListRank;
       slices.push_back(slice);
       frames.AddExtent(table.run_host(), slice.file_id, slice.offset, slice.frame_bytes);
     }
@@ -92,6 +97,69 @@ absl::StatusOr<UniqueFd> FetchRange(const proto::MergeRequest& request, const Jo
   return file;
 }
 
+absl::StatusOr<JobFile> CreateSortFile(const JobFileClient& client) {
+  absl::StatusOr<JobFile> file = client.CreateFile();
+  FF_RETURN_IF_ERROR(CheckSortFile(file.status()));
+  SetMinFreeDiskBytes(file->min_free_disk_bytes);
+  return file;
+}
+
+// Calls `visit` with each slice of the range and its frames. That returns false if they are
+// corrupt.
+absl::Status VisitSlices(const proto::MergeRequest& request, const JobFileClient& client,
+                         const JobFileReadOptions& options,
+                         const std::function<bool(const RunSlice&, std::string_view)>& visit) {
+  constexpr size_t kBatchBytes = 32 << 20;
+  ExtentList frames;
+  FF_ASSIGN_OR_RETURN(const std::vector<RunSlice> slices,
+                      ReadSlices(request, client, options, frames));
+  std::string batch;
+  for (size_t index = 0; index < slices.size();) {
+    size_t end_index = index;
+    size_t batch_bytes = 0;
+    while (end_index < slices.size() && batch_bytes < kBatchBytes) {
+      batch_bytes += slices[end_index++].frame_bytes;
+    }
+    batch.resize(batch_bytes);
+    FF_RETURN_IF_ERROR(client.ReadExtents(
+        std::span(frames.extents).subspan(index, end_index - index), batch, options));
+    for (std::string_view bytes = batch; index < end_index; ++index) {
+      if (!visit(slices[index], TakePrefix(bytes, slices[index].frame_bytes))) {
+        return ReportCorruptFile(slices[index].file_id, options);
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<proto::TaskSummary> DecideDuplicates(const proto::MergeRequest& request,
+                                                    const JobFileClient& client,
+                                                    const JobFileReadOptions& options) {
+  const std::vector<Splitter> splitters = ParseSplitters(request.decision());
+  std::vector<DuplicateListEntry> entries;
+  DuplicateFinder finder([&](TemplateId template_id, std::span<const SortKey> record_keys) {
+    for (const SortKey key : record_keys) {
+      const DuplicateListEntry entry{FindRange(splitters, {key, template_id >> 32}), template_id};
+      if (entries.empty() || entries.back() != entry) entries.push_back(entry);
+    }
+  });
+  FF_RETURN_IF_ERROR(
+      VisitSlices(request, client, options, std::bind_front(&DuplicateFinder::AddSlice, &finder)));
+  proto::TaskSummary summary;
+  *summary.mutable_duplicate_counts() = finder.FinishSets(request.decision().optical_distance());
+  if (entries.empty()) return summary;
+  std::ranges::sort(entries);
+  RunBuilder encoder(kDuplicateListOptions, *summary.mutable_duplicate_list());
+  for (const DuplicateListEntry& entry : entries) {
+    encoder.AddEntry(entry.range_index, ViewBytes(entry));
+  }
+  FF_ASSIGN_OR_RETURN(const JobFile file, CreateSortFile(client));
+  uint64_t file_bytes = 0;
+  FF_RETURN_IF_ERROR(encoder.WriteRun(file.fd.Get(), file_bytes));
+  *summary.mutable_file() = file.name;
+  return summary;
+}
+
 }  // namespace
 
 absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest& request,
@@ -117,21 +185,16 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
   }
   FF_RETURN_IF_ERROR(status);
 
-  const absl::StatusOr<JobFile> file = client.CreateFile();
-  FF_RETURN_IF_ERROR(CheckSortFile(file.status()));
-  SetMinFreeDiskBytes(file->min_free_disk_bytes);
-  const auto get_key_bound = [&request](int index, uint64_t task_index) {
-    return Splitter{request.splitter_keys(index), request.splitter_task_indexes(index)}.GetKeyBound(
-        task_index);
-  };
-  for (int range_index = 0; range_index + 1 < request.splitter_keys_size(); ++range_index) {
+  FF_ASSIGN_OR_RETURN(const JobFile file, CreateSortFile(client));
+  const std::vector<Splitter> splitters = ParseSplitters(request);
+  for (size_t range_index = 0; range_index + 1 < splitters.size(); ++range_index) {
     std::string row;
     std::span<const RunBlock> later_blocks = blocks;
     for (const proto::PartitionRequest::Task& task : request.tasks()) {
       for (uint64_t rank = task.task_index() << 32; const proto::SortedRun& run : task.runs()) {
         RunSlice slice{.rank = rank++,
-                       .begin_key = get_key_bound(range_index, task.task_index()),
-                       .end_key = get_key_bound(range_index + 1, task.task_index()),
+                       .begin_key = splitters[range_index].GetKeyBound(task.task_index()),
+                       .end_key = splitters[range_index + 1].GetKeyBound(task.task_index()),
                        .file_id = task.file_id()};
         LocateSlice(run, later_blocks.first(run.block_count()), slice);
         later_blocks = later_blocks.subspan(run.block_count());
@@ -139,30 +202,47 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
       }
     }
     row += ViewBytes(ComputeDigest(row));
-    FF_RETURN_IF_ERROR(CheckSortFile(WriteToSpoolFile(file->fd.Get(), row)));
+    FF_RETURN_IF_ERROR(CheckSortFile(WriteToSpoolFile(file.fd.Get(), row)));
   }
   proto::TaskSummary summary;
-  *summary.mutable_file() = file->name;
+  *summary.mutable_file() = file.name;
   return summary;
 }
 
 absl::StatusOr<proto::TaskSummary> MergeRange(const proto::MergeRequest& request,
-                                              const JobFileClient& client,
+                                              const proto::JobSettings& job,
+                                              const StorageAccess& access,
                                               const JobFileReadOptions& options) {
+  const JobFileClient& client = *access.job_files;
+  if (request.has_decision()) return DecideDuplicates(request, client, options);
   FF_ASSIGN_OR_RETURN(UniqueFd slices, FetchRange(request, client, options));
   EncodingRequest encoding;
   encoding.set_format(EncodingRequest::BAM);
   encoding.set_sort_step(EncodingRequest::MERGE);
+  encoding.set_counts_flags(true);
+  encoding.set_precedes_conversion(job.has_cram());
   proto::EncodingSummary encoded;
-  FF_ASSIGN_OR_RETURN(const std::string blocks, RunEncoder(encoding, std::move(slices), &encoded));
+  FF_ASSIGN_OR_RETURN(UniqueFd records, RunEncoderToFile(encoding, std::move(slices), &encoded));
   const proto::RangeSummary& range = encoded.range();
   absl::Status status;
   for (const uint64_t file_id : range.lost_file_ids()) status = ReportCorruptFile(file_id, options);
   FF_RETURN_IF_ERROR(status);
   proto::TaskSummary summary;
-  *summary.mutable_output() = EncodeBytes(blocks, /*should_compress=*/false);
-  *summary.mutable_details() = EncodeBytes(range.index_entries(), /*should_compress=*/true);
+  std::string bytes;
+  std::string index_entries = range.index_entries();
+  if (job.has_cram()) {
+    FF_ASSIGN_OR_RETURN(CramPart part, ConvertRangeToCram(job.cram(), std::move(records),
+                                                          encoded.cram_input(), access));
+    bytes = std::move(part.containers);
+    index_entries = std::move(part.index_entries);
+  } else {
+    FF_ASSIGN_OR_RETURN(bytes, ReadEncoderOutput(encoding, records));
+  }
+  *summary.mutable_output() = EncodeBytes(bytes, /*should_compress=*/false);
+  *summary.mutable_details() = EncodeBytes(index_entries, /*should_compress=*/true);
+  *summary.mutable_flag_counts() = encoded.flag_counts();
   summary.set_range_checksum(range.checksum());
+  if (range.has_duplicate_counts()) *summary.mutable_duplicate_counts() = range.duplicate_counts();
   StoreLargeFields(summary, client);
   return summary;
 }

@@ -3,6 +3,7 @@
 
 #include "job_files/job_file_client.h"
 #include "proto/map_output.pb.h"
+#include "storage/storage_access.h"
 
 namespace flockfork {
 
@@ -11,7 +12,8 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
                                                    const JobFileClient& client,
                                                    const JobFileReadOptions& options);
 absl::StatusOr<proto::TaskSummary> MergeRange(const proto::MergeRequest& request,
-                                              const JobFileClient& client,
+                                              const proto::JobSettings& job,
+                                              const StorageAccess& access,
                                               const JobFileReadOptions& options);
 
 }  // namespace flockfork

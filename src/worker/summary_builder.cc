@@ -45,6 +45,11 @@ proto::TaskSummary SummaryBuilder::FinishSummary(const proto::EncodingSummary& e
   *summary_.mutable_header() = EncodeBytes(encoding.header(), /*should_compress=*/true);
   summary_.set_has_text(encoding.has_output());
   *summary_.mutable_runs() = encoding.runs();
+  if (encoding.has_signatures()) {
+    *summary_.mutable_signatures() = encoding.signatures();
+    *summary_.mutable_duplicate_counts() = encoding.duplicate_counts();
+  }
+  if (encoding.has_output()) *summary_.mutable_flag_counts() = encoding.flag_counts();
   if (!encoding.has_output()) {
     output.Clear();  // A later task can still complete the header.
   } else if (input_.encoding().format() != EncodingRequest::TEXT) {

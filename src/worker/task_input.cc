@@ -2,22 +2,10 @@
 
 #include "genomics/alignments/bam_lane.h"
 #include "genomics/reads/scan_task.h"
+#include "storage/location.h"
 
 namespace flockfork {
 namespace {
-
-// The controller's host cannot be replaced, so its outage is no fault of the task.
-absl::StatusOr<std::string> RetryWhileUnreachable(const TaskContext::BlockingOperation& operation,
-                                                  StorageAccess access) {
-  while (true) {
-    JobFileLosses losses;
-    access.losses = &losses;
-    absl::StatusOr<std::string> result = operation(access);
-    if (result.ok() || losses.unreachable_hosts.empty() || access.stop_token.stop_requested()) {
-      return result;
-    }
-  }
-}
 
 // Translates the errors of storage_access.h into those of TaskContext.
 absl::StatusOr<std::string> ReadStorage(const TaskContext& context,

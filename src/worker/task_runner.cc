@@ -26,6 +26,7 @@
 #include "protocol/task_files.h"
 #include "protocol/task_protocol.h"
 #include "system/procfs.h"
+#include "worker/cram_tasks.h"
 #include "worker/file_collection.h"
 #include "worker/input_pipe.h"
 #include "worker/output_tasks.h"
@@ -111,6 +112,10 @@ class TaskExecution {
         CheckOutputSize(details.size() + (summary_ ? summary_->GetStoredBytes() : 0)));
     if (!summary_.has_value()) return std::string(details);
     proto::TaskSummary summary = summary_->FinishSummary(encoding);
+    if (encoding.has_cram_input()) {
+      FF_RETURN_IF_ERROR(ConvertOutputToCram(context_, input.job().cram(), encoding.cram_input(),
+                                             *summary.mutable_output()));
+    }
     summary.set_worker_id(context_.worker_id);
     *summary.mutable_details() = EncodeBytes(details, /*should_compress=*/false);
     StoreLargeFields(summary, *context_.access.job_files, std::move(run_file_));

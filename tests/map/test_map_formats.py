@@ -181,7 +181,8 @@ def test_crash_inside_a_record_is_reported_as_a_crash(shared_pool, tmp_path):
         ("kraken2", [], ["out.bam"], "not SAM"),
         ("kraken2", [], ["out.sam", r"--read-group=@RG\tID:a"], "not SAM"),
         ("bowtie2", ["--no-sq"], ["out.bam"], "needs an @SQ header line"),
-        ("bowtie2", [], ["out.cram"], "samtools view -C"),
+        ("bowtie2", [], ["out.cram"], "needs --reference"),
+        ("kraken2", [], ["out.txt", "--flagstat=counts"], "not SAM"),
         ("bowtie2", [], ["out.bam", *[r"--read-group=@RG\tID:a"] * 2], "once for each lane"),
     ],
 )

@@ -10,6 +10,7 @@ import termios
 
 import map_jobs
 import pytest
+import zstandard
 from local_pool import wait_until
 from map_jobs import CLONE_COUNT, MapJob, get_aligner_command, list_job_files
 
@@ -285,6 +286,14 @@ def test_stream_survives_loss_of_a_host_if_the_sample_shows_no_variation(create_
     assert_equals_samtools(job)
 
 
+def decompress_blocks(content):
+    """Yields the content of each zstd frame of a job file, and skips its block tables."""
+    while ZSTD_MAGIC in content:
+        decompressor = zstandard.ZstdDecompressor().decompressobj()
+        yield decompressor.decompress(content[content.index(ZSTD_MAGIC) :])
+        content = decompressor.unused_data
+
+
 def open_run_file(pool, read_name="read0-"):
     """Returns a descriptor of the job file whose run has `read_name`, or None."""
     paths = [path for path in list_job_files(pool) if path.stat().st_size > 0]
@@ -292,20 +301,18 @@ def open_run_file(pool, read_name="read0-"):
     if len(run_paths) < 4:
         return None
     for path in run_paths:
-        frames = ZSTD_MAGIC + path.read_bytes().partition(ZSTD_MAGIC)[2]
-        records = subprocess.run(["zstdcat"], input=frames, capture_output=True).stdout
-        if read_name.encode() in records:
+        if any(read_name.encode() in block for block in decompress_blocks(path.read_bytes())):
             return os.open(path, os.O_RDWR)
     return None
 
 
-def sort_with_corrupt_run(pool, job, corrupt_run_file):
+def sort_with_corrupt_run(pool, job, corrupt_run_file, *options):
     """Calls `corrupt_run_file` with the first run's frame offset, before the input has ended."""
     job.clone_count = 1
     input_path = job.directory / "reads1"
     input_path.unlink()
     os.mkfifo(input_path)
-    process = start_sort(pool, job, "--allow-split-dependence")
+    process = start_sort(pool, job, "--allow-split-dependence", *options)
     with input_path.open("w") as stream:
         print(*job.mates[0], sep="", file=stream, flush=True)
         fd = wait_until(lambda: open_run_file(pool), timeout_seconds=180)

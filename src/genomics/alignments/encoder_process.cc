@@ -46,7 +46,8 @@ EncoderProcess::~EncoderProcess() {
 
 absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, UniqueFd input,
                                           int output_fd, int run_file_fd,
-                                          std::string_view tagged_reads) {
+                                          std::string_view tagged_reads,
+                                          std::span<const int> reference_fds) {
   std::vector<std::string> command = GetEncoderCommand();
   input_ = std::move(input);
   error_file_.Reset(memfd_create("encoder-errors", MFD_CLOEXEC));
@@ -63,6 +64,13 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   const UniqueFd reads_file(memfd_create("tagged-reads", MFD_CLOEXEC));
   if (!reads_file.IsValid()) return MakeErrnoError("memfd_create failed");
   FF_RETURN_IF_ERROR(WriteFully(reads_file.Get(), std::as_bytes(std::span(tagged_reads))));
+  const int end_fd = kFirstReferenceFd + static_cast<int>(reference_fds.size());
+  std::vector<UniqueFd> reference_files;
+  for (const int fd : reference_fds) {
+    if (!reference_files.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, end_fd)).IsValid()) {
+      return MakeErrnoError("cannot pass %d files of --reference", reference_fds.size());
+    }
+  }
 
   // An inherited SIG_IGN would discard the exit status.
   signal(SIGCHLD, SIG_DFL);
@@ -81,7 +89,11 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   posix_spawn_file_actions_adddup2(&actions, reads.Get(), kTaggedReadsFd);
   posix_spawn_file_actions_adddup2(&actions, summary.Get(), kSummaryFd);
   if (run_file.IsValid()) posix_spawn_file_actions_adddup2(&actions, run_file.Get(), kRunFileFd);
-  posix_spawn_file_actions_addclosefrom_np(&actions, kRunFileFd + (run_file.IsValid() ? 1 : 0));
+  if (!run_file.IsValid()) posix_spawn_file_actions_addclose(&actions, kRunFileFd);
+  for (int target_fd = kFirstReferenceFd; const UniqueFd& file : reference_files) {
+    posix_spawn_file_actions_adddup2(&actions, file.Get(), target_fd++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, end_fd);
   std::vector<char*> arguments(command.size() + 1);
   for (size_t index = 0; index < command.size(); ++index) arguments[index] = command[index].data();
   const std::array<char*, 1> environment{};  // Without the program's LD_PRELOAD and library path.
@@ -132,28 +144,48 @@ absl::StatusOr<proto::EncodingSummary> EncoderProcess::ReadSummary() const {
   return absl::UnknownError("the summary of flockfork-encode is invalid");
 }
 
-absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text,
-                                       proto::EncodingSummary* summary) {
+absl::StatusOr<UniqueFd> CreateEncoderInput(std::string_view bytes) {
   UniqueFd input(memfd_create("encoder-input", MFD_CLOEXEC));
   if (!input.IsValid()) return MakeErrnoError("memfd_create failed");
-  FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(text))));
+  FF_RETURN_IF_ERROR(WriteFullyAt(input.Get(), 0, std::as_bytes(std::span(bytes))));
+  return input;
+}
+
+absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text,
+                                       proto::EncodingSummary* summary) {
+  FF_ASSIGN_OR_RETURN(UniqueFd input, CreateEncoderInput(text));
   return RunEncoder(request, std::move(input), summary);
 }
 
 absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input,
-                                       proto::EncodingSummary* summary) {
-  const UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
+                                       proto::EncodingSummary* summary,
+                                       std::span<const int> reference_fds) {
+  FF_ASSIGN_OR_RETURN(const UniqueFd output,
+                      RunEncoderToFile(request, std::move(input), summary, reference_fds));
+  return ReadEncoderOutput(request, output);
+}
+
+absl::StatusOr<std::string> ReadEncoderOutput(const EncodingRequest& request,
+                                              const UniqueFd& output) {
+  FF_ASSIGN_OR_RETURN(std::string bytes, ReadMemoryFile(output));
+  if (request.format() != EncodingRequest::TEXT) bytes.resize(bytes.size() - kBgzfEndMarker.size());
+  return bytes;
+}
+
+absl::StatusOr<UniqueFd> RunEncoderToFile(const EncodingRequest& request, UniqueFd input,
+                                          proto::EncodingSummary* summary,
+                                          std::span<const int> reference_fds) {
+  UniqueFd output(memfd_create("encoder-output", MFD_CLOEXEC));
   if (!output.IsValid()) return MakeErrnoError("memfd_create failed");
   EncoderProcess process;
-  FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(input), output.Get()));
+  FF_RETURN_IF_ERROR(process.StartEncoder(request, std::move(input), output.Get(),
+                                          /*run_file_fd=*/-1, /*tagged_reads=*/{}, reference_fds));
   process.CloseInput();
   FF_RETURN_IF_ERROR(process.WaitForExit());
   if (summary != nullptr) {
     FF_ASSIGN_OR_RETURN(*summary, process.ReadSummary());
   }
-  FF_ASSIGN_OR_RETURN(std::string bytes, ReadMemoryFile(output));
-  if (request.format() != EncodingRequest::TEXT) bytes.resize(bytes.size() - kBgzfEndMarker.size());
-  return bytes;
+  return output;
 }
 
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <span>
 #include <string_view>
 
 #include "base/status.h"
@@ -25,7 +26,8 @@ class EncoderProcess {
   // Converts `input` into `output_fd`, as `request` says. `input` stays open, so
   // that the encoder's error is not hidden by a SIGPIPE of the program.
   absl::Status StartEncoder(const EncodingRequest& request, UniqueFd input, int output_fd,
-                            int run_file_fd = -1, std::string_view tagged_reads = {});
+                            int run_file_fd = -1, std::string_view tagged_reads = {},
+                            std::span<const int> reference_fds = {});
 
   // Makes writes to the input fail once the encoder has exited.
   void CloseInput() { input_.Reset(); }
@@ -49,10 +51,20 @@ class EncoderProcess {
   UniqueFd summary_;
 };
 
+// Returns a memory file with `bytes`.
+absl::StatusOr<UniqueFd> CreateEncoderInput(std::string_view bytes);
+
 // Runs the encoder on this host for `request`, and returns its output without a BGZF end marker.
 absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, std::string_view text,
                                        proto::EncodingSummary* summary = nullptr);
 absl::StatusOr<std::string> RunEncoder(const EncodingRequest& request, UniqueFd input,
-                                       proto::EncodingSummary* summary = nullptr);
+                                       proto::EncodingSummary* summary = nullptr,
+                                       std::span<const int> reference_fds = {});
+// The two steps of RunEncoder. The first returns a memory file.
+absl::StatusOr<UniqueFd> RunEncoderToFile(const EncodingRequest& request, UniqueFd input,
+                                          proto::EncodingSummary* summary,
+                                          std::span<const int> reference_fds = {});
+absl::StatusOr<std::string> ReadEncoderOutput(const EncodingRequest& request,
+                                              const UniqueFd& output);
 
 }  // namespace flockfork

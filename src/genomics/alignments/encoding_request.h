@@ -18,10 +18,18 @@ inline constexpr int kTaggedReadsFd = 5;
 inline constexpr int kSummaryFd = 6;
 // In the sort step WRITE_RUNS, it appends the runs to this one.
 inline constexpr int kRunFileFd = 7;
+// In the step WRITE_CONTAINERS, the files of the reference's spans start at this one.
+inline constexpr int kFirstReferenceFd = 8;
 
 // The empty block that ends a BGZF file.
 inline constexpr std::string_view kBgzfEndMarker(
     "\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0", 28);
+
+// The empty container that ends a CRAM 3 file.
+inline constexpr std::string_view kCramEndMarker(
+    "\x0f\0\0\0\xff\xff\xff\xff\x0f\xe0\x45\x4f\x46\0\0\0\0\1\0"
+    "\5\xbd\xd9\x4f\0\1\0\6\6\1\0\1\0\1\0\xee\x63\1\x4b",
+    38);
 
 using proto::EncodingRequest;
 using OutputFormat = EncodingRequest::Format;
@@ -33,9 +41,14 @@ inline std::optional<uint64_t> GetHeaderLineCount(const EncodingRequest& request
                                          : std::nullopt;
 }
 
+// Returns whether the records are converted to the structure of htslib.
+inline bool ParsesRecords(const EncodingRequest& request) {
+  return request.format() == EncodingRequest::BAM || request.counts_flags();
+}
+
 // Returns whether the text is parsed as SAM.
 inline bool IsSamRequest(const EncodingRequest& request) {
-  return request.format() == EncodingRequest::BAM || !request.read_group_lines().empty();
+  return ParsesRecords(request) || !request.read_group_lines().empty();
 }
 
 }  // namespace flockfork

@@ -12,11 +12,15 @@ namespace flockfork {
 
 OutputFormat SelectOutputFormat(const std::filesystem::path& path) {
   const std::string extension = absl::AsciiStrToLower(path.extension().native());
-  if (extension == ".bam") return EncodingRequest::BAM;
+  if (extension == ".bam" || IsCramPath(path)) return EncodingRequest::BAM;
   for (const char* bgzf_extension : {".gz", ".gzip", ".bgz", ".bgzf"}) {
     if (extension == bgzf_extension) return EncodingRequest::BGZF;
   }
   return EncodingRequest::TEXT;
+}
+
+bool IsCramPath(const std::filesystem::path& path) {
+  return absl::AsciiStrToLower(path.extension().native()) == ".cram";
 }
 
 OutputEncoding::OutputEncoding(OutputFormat format, std::vector<ReadGroup> read_groups,
@@ -82,13 +86,19 @@ absl::StatusOr<std::string> OutputEncoding::AddTaskHeader(size_t task_index,
   if (task_index == 0) output_header_.reset();
   if (output_header_.has_value()) {
     FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, parent_partial_line_ + header,
-                                       request_.format() == EncodingRequest::BAM));
+                                       request_.format() == EncodingRequest::BAM,
+                                       IsCram() && !IsSorted()));
     return "";
   }
   if (!summary.has_text()) return "";
   output_header_ = parent_partial_line_ + header;
-  if (task_index == 0) return "";  // That task has encoded the header.
+  if (task_index == 0) return EncodeCramHeader();  // That task has encoded any other header.
   return EncodeHeader(header);
+}
+
+void OutputEncoding::AddFlagCounts(size_t output_index, const proto::TaskSummary& summary) {
+  if (output_index == 0) flag_counts_ = {};
+  flag_counts_.AddCounts(summary.flag_counts());
 }
 
 absl::StatusOr<std::string> OutputEncoding::FinishHeader() {
@@ -97,12 +107,29 @@ absl::StatusOr<std::string> OutputEncoding::FinishHeader() {
   return EncodeHeader("");
 }
 
-absl::StatusOr<std::string> OutputEncoding::EncodeHeader(std::string_view task_header) const {
+absl::StatusOr<std::string> OutputEncoding::EncodeHeader(std::string_view task_header) {
   EncodingRequest request = request_;
   request.set_is_first_task(true);
   request.set_parent_output(parent_output_);
   if (!read_groups_.empty()) request.set_read_group_id(read_groups_.front().id);
-  return EncodeText(std::move(request), task_header);
+  FF_ASSIGN_OR_RETURN(const std::string cram_header, EncodeCramHeader());
+  FF_ASSIGN_OR_RETURN(const std::string bytes, EncodeText(std::move(request), task_header));
+  return cram_header + bytes;
+}
+
+absl::StatusOr<std::string> OutputEncoding::EncodeCramHeader() const {
+  if (!IsCram()) return "";
+  EncodingRequest request = request_;
+  request.clear_precedes_conversion();
+  request.clear_read_extraction();
+  request.set_is_first_task(true);
+  request.set_parent_output(GetSamHeader());
+  FF_ASSIGN_OR_RETURN(const std::string bam, RunEncoder(request, ""));
+  return cram_converter_->ConvertHeader(bam);
+}
+
+std::string OutputEncoding::GetSamHeader() const {
+  return parent_header_ + std::string(FindHeader(output_header_.value_or("")));
 }
 
 absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view text) {
@@ -119,14 +146,15 @@ absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view 
     FF_RETURN_IF_ERROR(AddContext(blocks.status(), "the output of the wrapper script"));
     FF_RETURN_IF_ERROR(write(*blocks));
   }
+  if (IsCram()) return write(kCramEndMarker);
   return write(IsCompressed() ? kBgzfEndMarker : "");
 }
 
-absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view text) const {
+absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view text) {
   std::string header;
   if (IsSamRequest(request_)) {
     // The records belong under the output's header, also if they have one of their own.
-    header = parent_header_ + std::string(FindHeader(output_header_.value_or("")));
+    header = GetSamHeader();
     const std::string wrapper_header(TakePrefix(text, FindHeader(text).size()));
     FF_RETURN_IF_ERROR(CheckTaskHeader(header, wrapper_header));
   }
@@ -138,9 +166,13 @@ absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view
 }
 
 absl::StatusOr<std::string> OutputEncoding::EncodeText(EncodingRequest request,
-                                                       std::string_view text) const {
+                                                       std::string_view text) {
   request.clear_read_extraction();
-  return RunEncoder(request, text);
+  proto::EncodingSummary summary;
+  FF_ASSIGN_OR_RETURN(std::string bytes, RunEncoder(request, text, &summary));
+  flag_counts_.AddCounts(summary.flag_counts());
+  if (!IsCram() || bytes.empty()) return bytes;
+  return cram_converter_->ConvertRecords(bytes, summary.cram_input());
 }
 
 }  // namespace flockfork

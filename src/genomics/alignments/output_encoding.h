@@ -5,14 +5,25 @@
 #include <optional>
 
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/alignments/flag_counts.h"
 #include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/read_group.h"
 #include "genomics/reads/task_cutter.h"
 
 namespace flockfork {
 
-// Returns the format that the extension of `path` selects.
+// Returns the format that the extension of `path` selects. CRAM is converted from BAM.
 OutputFormat SelectOutputFormat(const std::filesystem::path& path);
+bool IsCramPath(const std::filesystem::path& path);
+
+// Converts the parts of a CRAM output that no task produces. The methods block.
+class CramConverter {
+ public:
+  virtual ~CramConverter() = default;
+  virtual absl::StatusOr<std::string> ConvertHeader(std::string_view bam) const = 0;
+  virtual absl::StatusOr<std::string> ConvertRecords(std::string_view bam_records,
+                                                     const proto::CramInput& input) const = 0;
+};
 
 // The command's part in an output that the clones' hosts encode. AddRequest can be concurrent with
 // the methods after it.
@@ -26,7 +37,7 @@ class OutputEncoding {
 
   // Returns false if the output is the program's own bytes, which OutputMerger joins.
   bool IsEnabled() const {
-    return IsCompressed() || !read_groups_.empty() || request_.has_read_extraction() ||
+    return IsCompressed() || IsSamRequest(request_) || request_.has_read_extraction() ||
            request_.keeps_input_tags();
   }
   // Returns whether each task must be within one lane.
@@ -34,7 +45,21 @@ class OutputEncoding {
 
   // Makes the tasks write sorted runs in place of their records.
   void EnableSort() { request_.set_sort_step(EncodingRequest::WRITE_RUNS); }
+  void EnableDuplicateMarking() { request_.set_marks_duplicates(true); }
   bool IsSorted() const { return request_.sort_step() != EncodingRequest::NO_SORT; }
+
+  void EnableCram(const CramConverter& converter) {
+    cram_converter_ = &converter;
+    request_.set_precedes_conversion(true);
+  }
+  bool IsCram() const { return cram_converter_ != nullptr; }
+
+  void EnableFlagCounts() { request_.set_counts_flags(true); }
+  // Takes the outputs in their order, and starts over with each `output_index` of 0. Those of a
+  // sort are its ranges.
+  void AddFlagCounts(size_t output_index, const proto::TaskSummary& summary);
+  // Call it after WriteTrailer.
+  std::string FormatFlagCounts() const { return flag_counts_.FormatReport(); }
 
   void SetReadExtraction(proto::ReadExtraction extraction) {
     if (extraction.files().empty() && !extraction.omits_unaligned_records()) return;
@@ -70,10 +95,14 @@ class OutputEncoding {
  private:
   bool IsCompressed() const { return request_.format() != EncodingRequest::TEXT; }
   // Encodes `text` on this host, without read extraction. With --sort it must have no records.
-  absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text) const;
-  absl::StatusOr<std::string> EncodeHeader(std::string_view task_header) const;
+  absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text);
+  // The result includes the records that precede the fork.
+  absl::StatusOr<std::string> EncodeHeader(std::string_view task_header);
+  // Returns the start of a CRAM output, and nothing for other formats.
+  absl::StatusOr<std::string> EncodeCramHeader() const;
+  std::string GetSamHeader() const;
   absl::Status StartMerger();
-  absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text) const;
+  absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text);
 
   EncodingRequest request_;  // The fields that all tasks share, except parent_output.
   std::string parent_output_;
@@ -85,6 +114,8 @@ class OutputEncoding {
   std::optional<OutputMerger> merger_;
   std::string merged_text_;
   proto::AlignRequest align_request_;
+  const CramConverter* cram_converter_ = nullptr;
+  FlagCounts flag_counts_;
 };
 
 }  // namespace flockfork

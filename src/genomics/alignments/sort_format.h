@@ -5,6 +5,7 @@
 #include <isa-l.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -18,6 +19,12 @@ namespace flockfork {
 // The reference, position and strand of a record, in the order of `samtools sort`. It is less than
 // UINT64_MAX.
 using SortKey = uint64_t;
+
+// Returns the key in (low_key, high_key] with the most trailing zeros. Blocks and large ranges end
+// at such keys, so that few blocks overlap two ranges. See journal/sort-shuffle.md.
+inline SortKey FindAlignedKey(SortKey low_key, SortKey high_key) {
+  return high_key & -std::bit_floor(low_key ^ high_key);
+}
 
 // A run has one key sample for this many uncompressed bytes.
 inline constexpr uint64_t kSampleIntervalBytes = 256 << 10;

@@ -66,7 +66,7 @@ std::string_view FindTaskHeader(std::string_view text, std::string_view line_sta
 }
 
 absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view header,
-                             bool needs_reference_order) {
+                             bool needs_reference_order, bool needs_read_group_order) {
   constexpr char kMissingLine[] = "the output's header lacks";
   if (absl::StartsWith(output_header, header)) return absl::OkStatus();
   const HeaderLines output_lines = SplitHeader(output_header);
@@ -83,6 +83,12 @@ absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view 
   if (needs_reference_order && reference != lines.references.end()) {
     return MakeHeaderError(*reference,
                            "has another index in the output's header, as only SAM output permits");
+  }
+  const auto read_group = std::ranges::mismatch(lines.read_groups, output_lines.read_groups).in1;
+  if (needs_read_group_order && read_group != lines.read_groups.end()) {
+    return MakeHeaderError(*read_group,
+                           "has another index in the output's header, which CRAM output without "
+                           "--sort does not permit");
   }
   if (lines.other_lines.size() <= output_lines.other_lines.size()) return absl::OkStatus();
   return MakeHeaderError(lines.other_lines.back(), kMissingLine);

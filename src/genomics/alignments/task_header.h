@@ -21,8 +21,9 @@ std::string_view FindTaskHeader(std::string_view text, std::string_view line_sta
 // Fails if the records that follow `header` would lose or change their meaning under
 // `output_header`. BAM records refer to a reference by its index, so for them
 // `needs_reference_order` is true. Of other lines than @SQ and @RG, which can hold times, only the
-// count is compared.
+// count is compared. CRAM records also refer to a read group by its index.
 absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view header,
-                             bool needs_reference_order = false);
+                             bool needs_reference_order = false,
+                             bool needs_read_group_order = false);
 
 }  // namespace flockfork

@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/read_extraction.h"
+#include "genomics/encoder/cram_writer.h"
 #include "genomics/encoder/fastq_writer.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/range_merger.h"
@@ -119,13 +120,16 @@ absl::StatusOr<proto::EncodingSummary> EncodeProgramOutput(const EncodingRequest
   return encoder.FinishText();
 }
 
-absl::Status WriteStandardOutput(OutputFormat format,
+absl::Status WriteStandardOutput(const EncodingRequest& request,
                                  const std::function<absl::Status(BGZF*)>& write_content) {
-  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(
-      bgzf_dopen(dup(STDOUT_FILENO), format == EncodingRequest::TEXT ? "wu" : "w"), bgzf_close);
+  const char* mode = request.precedes_conversion() ? "w0" : "w";
+  if (request.format() == EncodingRequest::TEXT) mode = "wu";
+  std::unique_ptr<BGZF, decltype(&bgzf_close)> output(bgzf_dopen(dup(STDOUT_FILENO), mode),
+                                                      bgzf_close);
   const int thread_count =
       std::min(static_cast<int>(GetUsableCoreCount()), kMaxCompressionThreadCount);
-  if (output == nullptr || bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0) {
+  if (output == nullptr || (!request.precedes_conversion() &&
+                            bgzf_mt(output.get(), thread_count, kBlocksPerThread) != 0)) {
     return MakeErrnoError("cannot start a BGZF writer with %d threads", thread_count);
   }
   FF_RETURN_IF_ERROR(write_content(output.get()));
@@ -137,12 +141,13 @@ absl::Status WriteSummary(const proto::EncodingSummary& summary) {
                                                        : MakeErrnoError("cannot write the summary");
 }
 
-absl::Status MergeRange() {
+absl::Status MergeRange(const EncodingRequest& request) {
   RangeMerger merger;
   FF_RETURN_IF_ERROR(WriteStandardOutput(
-      EncodingRequest::BAM, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
+      request, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
   proto::EncodingSummary summary;
   FF_ASSIGN_OR_RETURN(*summary.mutable_range(), merger.SummarizeRange(STDOUT_FILENO));
+  merger.GetStatistics().WriteSummary(request, summary);
   return WriteSummary(summary);
 }
 
@@ -155,22 +160,25 @@ absl::Status EncodeTaskOutput() {
   if (request.fastq_mates() != EncodingRequest::NO_MATES)
     return ConvertBamToFastq(request.fastq_mates());
   if (request.prints_read_groups()) return PrintReadGroups();
-  if (request.sort_step() == EncodingRequest::MERGE) return MergeRange();
+  if (request.sort_step() == EncodingRequest::MERGE) return MergeRange(request);
   if (request.sort_step() == EncodingRequest::INDEX) return BuildIndex();
+  if (request.cram_step() != EncodingRequest::NO_CRAM_STEP) {
+    FF_ASSIGN_OR_RETURN(const proto::EncodingSummary summary, RunCramStep(request));
+    return WriteSummary(summary);
+  }
 
   SetMinFreeDiskBytes(request.min_free_disk_bytes());
-  const auto run_writer =
-      request.sort_step() == EncodingRequest::WRITE_RUNS ? std::make_unique<RunWriter>() : nullptr;
+  const auto run_writer = request.sort_step() == EncodingRequest::WRITE_RUNS
+                              ? std::make_unique<RunWriter>(request.marks_duplicates())
+                              : nullptr;
   proto::EncodingSummary summary;
   const auto write_content = [&](BGZF* output) -> absl::Status {
     FF_ASSIGN_OR_RETURN(
         summary, EncodeProgramOutput(request, request.parent_output(), run_writer.get(), output));
     return absl::OkStatus();
   };
-  FF_RETURN_IF_ERROR(WriteStandardOutput(request.format(), write_content));
-  if (run_writer != nullptr) {
-    FF_ASSIGN_OR_RETURN(*summary.mutable_runs(), run_writer->FinishRuns());
-  }
+  FF_RETURN_IF_ERROR(WriteStandardOutput(request, write_content));
+  if (run_writer != nullptr) FF_RETURN_IF_ERROR(run_writer->FinishRuns(summary));
   return WriteSummary(summary);
 }
 

@@ -2,13 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
-#include <zstd.h>
 
 #include <deque>
-#include <memory>
 #include <queue>
 
 #include "base/file_io.h"
+#include "genomics/duplicates/duplicate_list.h"
+#include "genomics/duplicates/duplicate_metrics.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/run_record.h"
 
@@ -21,18 +21,40 @@ class SliceCursor {
   SliceCursor(const RunSlice& slice, std::string_view frames) : slice_(slice), frames_(frames) {}
 
   // Returns false after the last record.
-  absl::StatusOr<bool> ReadRecord(ZSTD_DCtx* context) {
+  absl::StatusOr<bool> ReadRecord(BlockDecoder& decoder) {
     do {
       if (unread_bytes_.empty() && frames_.empty()) return false;
-      if (unread_bytes_.empty()) FF_RETURN_IF_ERROR(DecompressBlock(context));
-      const auto header = TakeValue<RecordHeader>(unread_bytes_);
-      record_.core = header.core;
-      record_.l_data = static_cast<int>(header.data_bytes);
+      if (unread_bytes_.empty()) {
+        if (!decoder.TakeBlock(frames_, block_)) return absl::DataLossError("corrupt sorted run");
+        unread_bytes_ = block_;
+      }
+      header_ = TakeValue<RecordHeader>(unread_bytes_);
+      record_.core = header_.core;
+      record_.l_data = static_cast<int>(header_.data_bytes);
       record_.data = reinterpret_cast<uint8_t*>(&block_[block_.size() - unread_bytes_.size()]);
-      TakePrefix(unread_bytes_, header.GetPaddedBytes());
-      key_ = ComputeSortKey(header.core);
+      TakePrefix(unread_bytes_, header_.GetPaddedBytes());
+      key_ = ComputeSortKey(header_.core);
     } while (key_ < slice_.begin_key);
     return key_ < slice_.end_key;
+  }
+
+  // Marks the record if its template is in `duplicate_ids`, and counts it.
+  void MarkRecord(const absl::flat_hash_set<TemplateId>& duplicate_ids,
+                  proto::RangeSummary& summary) {
+    if (header_.marks_duplicates == 0) return;
+    uint16_t& flags = record_.core.flag;
+    if (duplicate_ids.contains(MakeTemplateId(slice_, header_.template_ordinal))) flags |= BAM_FDUP;
+    const auto count_record = [&](RecordCategory category) {
+      CountRecord(header_.library_index, category, *summary.mutable_duplicate_counts());
+    };
+    if ((flags & BAM_FUNMAP) != 0) return count_record(kUnmappedReads);
+    if ((flags & (BAM_FSECONDARY | BAM_FSUPPLEMENTARY)) != 0) {
+      return count_record(kSecondaryRecords);
+    }
+    const bool is_paired = HasMappedMate(record_.core);
+    count_record(is_paired ? kPairedReads : kSingleReads);
+    if ((flags & BAM_FDUP) == 0) return;
+    count_record(is_paired ? kDuplicatePairedReads : kDuplicateSingleReads);
   }
 
   const bam1_t& GetRecord() const { return record_; }
@@ -40,25 +62,12 @@ class SliceCursor {
   std::pair<SortKey, uint64_t> GetMergeKey() const { return {key_, slice_.rank}; }
 
  private:
-  absl::Status DecompressBlock(ZSTD_DCtx* context) {
-    const std::string_view frame =
-        TakePrefix(frames_, ZSTD_findFrameCompressedSize(frames_.data(), frames_.size()));
-    const uint64_t block_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-    // A corrupt size must not be allocated. zstd needs 4 bytes for each 128 KiB.
-    block_.resize(block_bytes / ZSTD_BLOCKSIZE_MAX <= frame.size() / 4 ? block_bytes : 0);
-    unread_bytes_ = block_;
-    const size_t result =
-        ZSTD_decompressDCtx(context, block_.data(), block_.size(), frame.data(), frame.size());
-    if (ZSTD_isError(result) == 0) return absl::OkStatus();
-    return absl::DataLossError(absl::StrFormat("a block of sorted run %d is corrupt: %s",
-                                               slice_.rank, ZSTD_getErrorName(result)));
-  }
-
   RunSlice slice_;
   std::string_view frames_;
   std::string block_;
   std::string_view unread_bytes_;  // Of block_.
   bam1_t record_{};                // Refers to block_.
+  RecordHeader header_;
   SortKey key_ = 0;
 };
 
@@ -84,32 +93,39 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
   if (mapping == MAP_FAILED) return MakeErrnoError("cannot map a range of %d bytes", input_bytes);
   const absl::Cleanup unmap_input = [&] { munmap(mapping, input_bytes); };
 
-  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                     ZSTD_freeDCtx);
+  BlockDecoder decoder;
   using HeapEntry = std::pair<std::pair<SortKey, uint64_t>, SliceCursor*>;
   std::priority_queue<HeapEntry, std::vector<HeapEntry>, std::greater<>> heap;
   const auto advance_cursor = [&](SliceCursor& cursor) {
-    const absl::StatusOr<bool> has_record = cursor.ReadRecord(context.get());
+    const absl::StatusOr<bool> has_record = cursor.ReadRecord(decoder);
     if (!has_record.ok()) summary_.add_lost_file_ids(cursor.GetFileId());
     if (has_record.value_or(false)) heap.emplace(cursor.GetMergeKey(), &cursor);
   };
   std::deque<SliceCursor> cursors;
+  absl::flat_hash_set<TemplateId> duplicate_ids;
   std::string_view input(static_cast<const char*>(mapping), input_bytes);
   const auto slice_count = TakeValue<uint64_t>(input);
   for (std::string_view slices = TakePrefix(input, slice_count * sizeof(RunSlice));
        !slices.empty();) {
     const auto slice = TakeValue<RunSlice>(slices);
-    advance_cursor(cursors.emplace_back(slice, TakePrefix(input, slice.frame_bytes)));
+    const std::string_view frames = TakePrefix(input, slice.frame_bytes);
+    if (slice.rank != kDuplicateListRank) {
+      advance_cursor(cursors.emplace_back(slice, frames));
+    } else if (!ReadDuplicateList(slice, frames, decoder, duplicate_ids)) {
+      summary_.add_lost_file_ids(slice.file_id);
+    }
   }
   for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids().empty();) {
     SliceCursor& cursor = *heap.top().second;
     heap.pop();
+    cursor.MarkRecord(duplicate_ids, summary_);
     const int record_bytes = bam_write1(output, &cursor.GetRecord());
     if (record_bytes < 0) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "cannot write the record of the read %s as BAM", bam_get_qname(&cursor.GetRecord())));
     }
     offset += record_bytes;
+    statistics_.AddRecord(cursor.GetRecord());
     AddToIndex(cursor.GetRecord(), offset, index_entries_);
     summary_.set_checksum(summary_.checksum() + ComputeRecordChecksum(cursor.GetRecord()));
     advance_cursor(cursor);

@@ -3,6 +3,7 @@
 #include <htslib/bgzf.h>
 
 #include "genomics/alignments/sort_format.h"
+#include "genomics/encoder/record_statistics.h"
 #include "proto/map_task.pb.h"
 
 namespace flockfork {
@@ -17,7 +18,10 @@ class RangeMerger {
   // Call it once the BGZF writer of the file `output_fd` is closed.
   absl::StatusOr<proto::RangeSummary> SummarizeRange(int output_fd);
 
+  const RecordStatistics& GetStatistics() const { return statistics_; }
+
  private:
+  RecordStatistics statistics_;
   proto::RangeSummary summary_;
   std::vector<IndexEntry> index_entries_;  // Their offsets count uncompressed bytes.
 };

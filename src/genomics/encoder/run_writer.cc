@@ -1,29 +1,14 @@
 #include "genomics/encoder/run_writer.h"
 
-#include <zstd.h>
-
-#include <memory>
-
-#include "base/file_io.h"
-#include "base/spool_file.h"
 #include "genomics/alignments/encoding_request.h"
 
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxRunBytes = 64 << 20;
-// A range fetches about one block more than it needs from each run.
-constexpr size_t kBlockBytes = 16 << 10;
-constexpr int kCompressionLevel = 1;
-
-void AppendFrame(ZSTD_CCtx* context, std::string_view block, std::string& frames) {
-  const size_t offset = frames.size();
-  frames.resize(offset + ZSTD_compressBound(block.size()));
-  const size_t frame_bytes =
-      ZSTD_compress2(context, &frames[offset], frames.size() - offset, block.data(), block.size());
-  FF_CHECK(ZSTD_isError(frame_bytes) == 0);
-  frames.resize(offset + frame_bytes);
-}
+// A range of a genome takes about this much from each run.
+constexpr RunOptions kRecordRunOptions{.block_bytes = 12 << 10};
+// Leaves space for the last record or template, so that the buffer is rarely reallocated.
+constexpr size_t kFullRunBytes = kMaxRunBytes - (1 << 20);
 
 }  // namespace
 
@@ -36,10 +21,45 @@ absl::Status DeclareCoordinateOrder(sam_hdr_t* header) {
   return absl::OkStatus();
 }
 
+absl::Status RunWriter::SetHeader(std::string_view text) {
+  return marks_duplicates_ ? read_groups_.ParseHeader(text, duplicate_counts_) : absl::OkStatus();
+}
+
 absl::Status RunWriter::AddRecord(const bam1_t& record) {
-  const RecordHeader header{record.core, static_cast<uint64_t>(record.l_data)};
+  if (!marks_duplicates_) {
+    StoreRecord(record, {});
+  } else {
+    if (template_.IsCompletedBy(record)) FF_RETURN_IF_ERROR(StoreTemplate());
+    template_.AddRecord(record, read_groups_.FindIndexes(record));
+  }
+  return records_.size() >= kFullRunBytes ? WriteRun() : absl::OkStatus();
+}
+
+absl::Status RunWriter::FinishRuns(proto::EncodingSummary& summary) {
+  FF_RETURN_IF_ERROR(StoreTemplate());
+  FF_RETURN_IF_ERROR(WriteRun());
+  *summary.mutable_runs() = summary_;
+  if (marks_duplicates_) {
+    *summary.mutable_signatures() = signatures_.GetSummary();
+    *summary.mutable_duplicate_counts() = duplicate_counts_;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RunWriter::StoreTemplate() {
+  RecordHeader header{.marks_duplicates = 1, .template_ordinal = signatures_.GetNextOrdinal()};
+  FF_ASSIGN_OR_RETURN(const auto entries, template_.FinishTemplate(signatures_));
+  for (const TemplateBuffer::Entry& entry : entries) {
+    header.library_index = entry.indexes.library_index;
+    StoreRecord(*entry.record, header);
+  }
+  return absl::OkStatus();
+}
+
+void RunWriter::StoreRecord(const bam1_t& record, RecordHeader header) {
+  header.core = record.core;
+  header.data_bytes = record.l_data;
   const size_t size = sizeof header + header.GetPaddedBytes();
-  if (records_.size() + size > kMaxRunBytes) FF_RETURN_IF_ERROR(WriteRun());
   const SortKey key = ComputeSortKey(record.core);
   const size_t offset = records_.size();
   references_.push_back({key, static_cast<uint32_t>(offset), static_cast<uint32_t>(size)});
@@ -48,54 +68,30 @@ absl::Status RunWriter::AddRecord(const bam1_t& record) {
   records_.append(reinterpret_cast<const char*>(record.data), header.data_bytes);
   records_.resize(offset + size);
   summary_.set_checksum(summary_.checksum() + ComputeRecordChecksum(record));
-  return absl::OkStatus();
-}
-
-absl::StatusOr<proto::RunSummary> RunWriter::FinishRuns() {
-  FF_RETURN_IF_ERROR(WriteRun());
-  return summary_;
 }
 
 absl::Status RunWriter::WriteRun() {
   if (references_.empty()) return absl::OkStatus();
+  std::vector<bool> is_duplicate;
+  if (marks_duplicates_) {
+    FF_ASSIGN_OR_RETURN(is_duplicate, signatures_.WriteRun(kRunFileFd, file_bytes_));
+  }
+  const size_t first_ordinal = signatures_.GetNextOrdinal() - is_duplicate.size();
   std::ranges::stable_sort(references_, {}, &RecordReference::key);
-  SampleKeys();
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                     ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  std::vector<RunBlock> blocks;
-  std::string block;
-  std::string run;
-  run.reserve(records_.size());
+  RunBuilder encoder(kRecordRunOptions, summary_);
   for (const RecordReference& reference : references_) {
-    if (block.empty()) blocks.push_back({.first_key = reference.key, .begin_offset = run.size()});
-    block.append(records_, reference.offset, reference.size);
-    if (block.size() < kBlockBytes && &reference != &references_.back()) continue;
-    AppendFrame(context.get(), block, run);
-    block.clear();
-    blocks.back().last_key = reference.key;
-    blocks.back().end_offset = run.size();
-    blocks.back().checksum = blocks.back().ComputeChecksum();
+    const std::string_view entry(&records_[reference.offset], reference.size);
+    RecordHeader header;
+    CopyBytes(entry, header);
+    if (marks_duplicates_ && is_duplicate[header.template_ordinal - first_ordinal]) {
+      header.core.flag |= BAM_FDUP;
+      ViewBytes(header).copy(&records_[reference.offset], sizeof header);
+    }
+    encoder.AddEntry(reference.key, entry);
   }
   records_.clear();
   references_.clear();
-  run.insert(0, ViewBytes(blocks));
-  proto::SortedRun& location = *summary_.add_runs();
-  location.set_offset(std::exchange(file_bytes_, file_bytes_ + run.size()));
-  location.set_block_count(blocks.size());
-  return CheckSortFile(WriteToSpoolFile(kRunFileFd, run));
-}
-
-void RunWriter::SampleKeys() {
-  // Without a pseudorandom phase, the samples of all runs would cluster at the same quantiles.
-  uint64_t pending_bytes = summary_.checksum() % kSampleIntervalBytes;
-  for (const RecordReference& reference : references_) {
-    pending_bytes += reference.size;
-    for (; pending_bytes >= kSampleIntervalBytes; pending_bytes -= kSampleIntervalBytes) {
-      summary_.add_samples(reference.key);
-    }
-  }
+  return encoder.WriteRun(kRunFileFd, file_bytes_);
 }
 
 }  // namespace flockfork

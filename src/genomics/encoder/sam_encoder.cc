@@ -19,8 +19,8 @@ constexpr size_t kMaxParsedHeaderBytes = 64 << 10;
 absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
   if (const std::optional<SamFields> fields = SplitSamRecord(line)) return *fields;
   return absl::InvalidArgumentError(
-      absl::StrFormat("BAM output, read groups and tags need SAM, but the program wrote a line "
-                      "that is not SAM: \"%s\"; "
+      absl::StrFormat("BAM, CRAM, --flagstat, read groups and tags need SAM, but the program "
+                      "wrote a line that is not SAM: \"%s\"; "
                       "make it write SAM (-a for minimap2)",
                       absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
 }
@@ -69,7 +69,22 @@ absl::StatusOr<proto::EncodingSummary> SamEncoder::FinishText() {
     FF_RETURN_IF_ERROR(EncodeLine());
   }
   FF_RETURN_IF_ERROR(FinishHeader());
+  statistics_.WriteSummary(request_, summary_);
+  if (request_.precedes_conversion() && run_writer_ == nullptr) CompleteCramInput();
   return std::move(summary_);
+}
+
+void SamEncoder::CompleteCramInput() {
+  proto::CramInput& input = *summary_.mutable_cram_input();
+  for (proto::ReferenceSpan& span : *input.mutable_spans()) {
+    const auto reference_id = static_cast<int>(span.reference_id());
+    span.set_name(sam_hdr_tid2name(header_.get(), reference_id));
+    span.set_sequence_length(sam_hdr_tid2len(header_.get(), reference_id));
+  }
+  for (std::string_view lines = header_text_; !lines.empty();) {
+    const std::string_view line = TakeField(lines, '\n');
+    if (line.starts_with("@RG\t")) input.add_read_group_lines(std::string(line));
+  }
 }
 
 bool SamEncoder::IsHeaderLine() const { return is_in_header_ && StartsWithSamHeaderLine(line_); }
@@ -85,8 +100,7 @@ absl::Status SamEncoder::EncodeLine() {
   FF_RETURN_IF_ERROR(FinishHeader());
   if (is_in_parent_text_ && !request_.is_first_task()) return absl::OkStatus();
   FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
-  const bool is_bam = request_.format() == EncodingRequest::BAM;
-  if (is_bam) {
+  if (ParsesRecords(request_)) {
     FF_RETURN_IF_ERROR(CheckReferenceName(fields.reference_name));
     FF_RETURN_IF_ERROR(CheckReferenceName(fields.mate_reference_name));
   }
@@ -96,9 +110,11 @@ absl::Status SamEncoder::EncodeLine() {
     line_ += tags;
   }
   if (!request_.read_group_id().empty()) SetReadGroupTag(tags_offset);
-  if (is_bam) return WriteBamRecord();
-  line_ += '\n';
-  return WriteToBgzf(output_, line_);
+  if (request_.format() != EncodingRequest::BAM) {
+    FF_RETURN_IF_ERROR(WriteToBgzf(output_, line_));
+    FF_RETURN_IF_ERROR(WriteToBgzf(output_, "\n"));
+  }
+  return ParsesRecords(request_) ? ConvertRecord() : absl::OkStatus();
 }
 
 void SamEncoder::AddHeaderLine(size_t parent_bytes) {
@@ -142,10 +158,13 @@ absl::Status SamEncoder::AddReadGroupLines() {
 absl::Status SamEncoder::FinishHeader() {
   if (!std::exchange(is_in_header_, false)) return absl::OkStatus();
   FF_RETURN_IF_ERROR(AddReadGroupLines());
-  if (request_.format() != EncodingRequest::BAM) {
-    return request_.is_first_task() ? WriteToBgzf(output_, header_text_) : absl::OkStatus();
-  }
-  if (!request_.is_first_task() &&
+  const bool is_bam = request_.format() == EncodingRequest::BAM;
+  const bool writes_header = request_.is_first_task() && !request_.precedes_conversion();
+  if (writes_header && !is_bam) FF_RETURN_IF_ERROR(WriteToBgzf(output_, header_text_));
+  if (!ParsesRecords(request_)) return absl::OkStatus();
+  if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(run_writer_->SetHeader(header_text_));
+  const bool needs_sequence_lengths = request_.precedes_conversion() && run_writer_ == nullptr;
+  if (!request_.is_first_task() && !needs_sequence_lengths &&
       skipped_header_.size() + header_text_.size() > kMaxParsedHeaderBytes &&
       AddReferences(skipped_header_, references_) && AddReferences(header_text_, references_) &&
       !references_.empty()) {
@@ -153,7 +172,7 @@ absl::Status SamEncoder::FinishHeader() {
   }
   FF_RETURN_IF_ERROR(ParseWholeHeader());
   if (run_writer_ != nullptr) FF_RETURN_IF_ERROR(DeclareCoordinateOrder(header_.get()));
-  if (request_.is_first_task() && bam_hdr_write(output_, header_.get()) != 0) {
+  if (writes_header && is_bam && bam_hdr_write(output_, header_.get()) != 0) {
     return MakeErrnoError("bam_hdr_write failed");
   }
   return absl::OkStatus();
@@ -190,8 +209,8 @@ absl::Status SamEncoder::CheckReferenceName(std::string_view name) {
   const std::string terminated_name(name);
   if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
-      "BAM output needs an @SQ header line for the reference sequence \"%s\", but the program "
-      "wrote none; make it write its whole SAM header",
+      "BAM, CRAM or --flagstat output needs an @SQ header line for the reference sequence "
+      "\"%s\", but the program wrote none; make it write its whole SAM header",
       terminated_name));
 }
 
@@ -202,7 +221,7 @@ int32_t SamEncoder::ReplaceReferenceName(std::string_view field, const char* pla
   return reference_id;
 }
 
-absl::Status SamEncoder::WriteBamRecord() {
+absl::Status SamEncoder::ConvertRecord() {
   std::array<int32_t, 2> reference_ids{};  // Of the placeholders.
   if (!references_.empty()) {
     FF_ASSIGN_OR_RETURN(const SamFields fields, SplitRecord(line_));
@@ -215,7 +234,10 @@ absl::Status SamEncoder::WriteBamRecord() {
       if (!references_.empty() && *id >= 0) *id = reference_ids.at(*id);
     }
     if (run_writer_ != nullptr) return run_writer_->AddRecord(*record_);
-    if (bam_write1(output_, record_.get()) >= 0) return absl::OkStatus();
+    statistics_.AddRecord(*record_);
+    if (request_.format() != EncodingRequest::BAM || bam_write1(output_, record_.get()) >= 0) {
+      return absl::OkStatus();
+    }
   }
   // sam_parse1 has replaced the tab after the read name with NUL.
   return absl::InvalidArgumentError(absl::StrFormat(

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/encoder/record_statistics.h"
 #include "genomics/encoder/reference_table.h"
 #include "genomics/encoder/run_writer.h"
 #include "genomics/encoder/tag_restorer.h"
@@ -44,7 +45,9 @@ class SamEncoder {
   absl::Status CheckReferenceName(std::string_view name);
   // Returns the ID of the reference in `field` of line_, and puts `placeholder` there.
   int32_t ReplaceReferenceName(std::string_view field, const char* placeholder);
-  absl::Status WriteBamRecord();
+  // Writes the record only if the output is BAM.
+  absl::Status ConvertRecord();
+  void CompleteCramInput();
 
   const EncodingRequest& request_;
   BGZF* const output_;
@@ -55,6 +58,7 @@ class SamEncoder {
   std::string header_text_;
   ReferenceTable references_;  // Unless it is empty, header_ has only two placeholders.
   proto::EncodingSummary summary_;
+  RecordStatistics statistics_;   // Without the records of runs.
   size_t parent_line_bytes_ = 0;  // The prefix of line_ that precedes the fork.
   bool is_in_parent_text_ = true;
   bool is_in_header_ = true;

@@ -15,6 +15,7 @@
 #include "map/detached/directory_monitor.h"
 #include "map/detached/shared_paths.h"
 #include "map/detached/submitter_identity.h"
+#include "map/job/file_options.h"
 #include "map/job/job_report.h"
 #include "map/record/store_outage.h"
 #include "map/resident/remote_parent.h"
@@ -328,7 +329,10 @@ absl::StatusOr<int> RunDetachedJob(const std::string& admin_socket_path,
   const StorageAccess access{options.credentials->GetCredentials()};
   const absl::StatusOr<bool> is_published = FenceOutput(order, recorder, access);
   if (!is_published.ok()) recorder.ExitForRetry(is_published.status());
-  if (record.epoch() > 1) AbortUnrecordedUploads(options.output_path, options.report_path, access);
+  if (record.epoch() > 1) {
+    AbortUnrecordedUploads(options.output_path, ListOptionPaths(options, kSideOutputOptions),
+                           access);
+  }
   if (*is_published) return FinishPublishedJob(recorder);
   if (record.has_ending_state()) {
     const std::string& reason = record.summary().failure_reason();

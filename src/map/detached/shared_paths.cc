@@ -112,8 +112,8 @@ absl::Status RestoreJobPaths(const proto::ControllerOrder& order, MapOptions& op
     if (!check.CheckTarget(options.report_path).ok()) options.report_path.clear();
     return absl::OkStatus();
   }
-  std::vector<std::string> names = ListLanePaths(options);
-  names.insert(names.end(), {options.output_path, options.report_path});
+  std::vector<std::string> names = ListReadPaths(options);
+  std::ranges::move(ListOutputPaths(options), std::back_inserter(names));
   for (const proto::JobSpec::MergedPath& path : order.spec().merged_paths()) {
     names.push_back(options.merged_paths[path.planned_path()] = path.destination());
   }

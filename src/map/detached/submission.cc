@@ -9,6 +9,7 @@
 #include "genomics/mergers/merged_files.h"
 #include "map/detached/path_resolver.h"
 #include "map/job/direct_access.h"
+#include "map/job/file_options.h"
 #include "map/job/input_guard.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
@@ -75,13 +76,13 @@ proto::JobCall MakeCall(const DetachedSubmission& submission) {
 absl::Status CheckFiles(const DetachedSubmission& submission, const MapOptions& options) {
   FF_RETURN_IF_ERROR(CheckDirectAccess(options, AdminClient({submission.admin_socket_path}),
                                        submission.guest_socket_path, /*is_detached=*/true));
-  for (const std::string& name : ListLanePaths(options)) {
+  for (const std::string& name : ListReadPaths(options)) {
     if (!IsUrl(name) && access(name.c_str(), R_OK) != 0) {
       return MakeErrnoError("cannot open input %s", name);
     }
   }
-  for (const std::string& name : {options.output_path, options.report_path}) {
-    if (name.empty() || IsUrl(name)) continue;
+  for (const std::string& name : ListOutputPaths(options)) {
+    if (IsUrl(name)) continue;
     // A probe file would stay if this host were lost.
     FF_ASSIGN_OR_RETURN(const std::filesystem::path path, ResolveOutputPath(name));
     if (access(path.parent_path().c_str(), W_OK) != 0)
@@ -96,22 +97,29 @@ absl::Status AddArguments(const DetachedSubmission& submission, JobPathResolver&
   FF_ASSIGN_OR_RETURN(const std::string output_path,
                       resolver.ResolveOutput(options.output_path, options.is_sorted));
   spec.add_arguments("--output=" + output_path);
-  bool has_url = IsUrl(options.output_path) || IsUrl(options.report_path);
   for (const std::string& input_value : options.input_values) {
     std::vector<std::string> lanes = SplitLanePaths(input_value);
     for (std::string& lane : lanes) {
-      has_url |= IsUrl(lane);
       FF_ASSIGN_OR_RETURN(lane, resolver.ResolveInput(lane));
     }
     spec.add_arguments("--input=" + absl::StrJoin(lanes, ","));
   }
-  if (!options.report_path.empty()) {
-    FF_ASSIGN_OR_RETURN(const std::string report_path,
-                        resolver.ResolveOutput(options.report_path, /*has_index=*/false));
-    spec.add_arguments("--report=" + report_path);
+  for (const FileOption& option : kReferenceOptions) {
+    if ((options.*option.path).empty()) continue;
+    FF_ASSIGN_OR_RETURN(const std::string path, resolver.ResolveInput(options.*option.path));
+    spec.add_arguments(absl::StrCat(option.name, "=", path));
+  }
+  for (const FileOption& option : kSideOutputOptions) {
+    if ((options.*option.path).empty()) continue;
+    FF_ASSIGN_OR_RETURN(const std::string path,
+                        resolver.ResolveOutput(options.*option.path, /*has_index=*/false));
+    spec.add_arguments(absl::StrCat(option.name, "=", path));
   }
   spec.mutable_arguments()->Add(submission.arguments.begin(), submission.arguments.end());
-  if (has_url) spec.mutable_storage_credentials();
+  if (std::ranges::any_of(ListReadPaths(options), IsUrl) ||
+      std::ranges::any_of(ListOutputPaths(options), IsUrl)) {
+    spec.mutable_storage_credentials();
+  }
   const mode_t mask = umask(S_IRWXG | S_IRWXO);
   umask(mask);
   spec.set_umask(mask);

@@ -1,8 +1,10 @@
 #include "map/job/command_job_io.h"
 
+#include <future>
 #include <iostream>
 #include <thread>
 
+#include "genomics/duplicates/duplicate_metrics.h"
 #include "guest/cluster_handle.h"
 #include "job_output/stored_bytes.h"
 #include "map/checks/independence_check.h"
@@ -43,8 +45,10 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
       output_(std::move(destinations.output)),
       encoding_(std::move(destinations.encoding)),
       collection_(std::move(destinations.collection)),
-      is_report_stream_(destinations.is_report_stream) {
+      side_streams_(std::move(destinations.side_streams)) {
   if (options_.is_sorted) encoding_.EnableSort();
+  if (options_.marks_duplicates) encoding_.EnableDuplicateMarking();
+  if (!options_.flagstat_path.empty()) encoding_.EnableFlagCounts();
 }
 
 absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
@@ -58,6 +62,8 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
     queue_.EnableResultLogs(options_.recorder->GetEpoch() > 1 ? ListLiveHostNames(client_)
                                                               : std::vector<std::string>());
   }
+  if (IsCramPath(options_.output_path))
+    encoding_.EnableCram(cram_output_.emplace(options_, queue_));
   state_.UpdateValue(
       [this](JobProgress& progress) { progress.input_count = options_.input_values.size(); });
   return absl::OkStatus();
@@ -76,7 +82,7 @@ absl::StatusOr<ProgramTraits> CommandJobIo::WaitForProgram() {
   FF_RETURN_IF_ERROR(StartMerge());
   FF_RETURN_IF_ERROR(ConfigureTasks());
   return ProgramTraits{NeedsSplitCheck(program_, options_), program_.is_resident(),
-                       is_report_stream_};
+                       side_streams_.contains(options_.report_path)};
 }
 
 absl::Status CommandJobIo::StartMerge() {
@@ -132,6 +138,7 @@ OutputOptions CommandJobIo::SelectOutputOptions() const {
       .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost),
       .has_task_files = options_.is_sorted && (HasTaskFiles() || merged_files_.HasFiles()),
       .has_piped_task_files = merged_files_.HasPipe()};
+  if (options_.marks_duplicates) options.optical_distance = options_.optical_distance;
   // With parts, a task can run again until the job ends. A stream's reads would have to stay, and
   // the task's merged files would come from another run than its output.
   const bool needs_sequential_writes =
@@ -157,11 +164,14 @@ absl::Status CommandJobIo::RunSamples() {
 
 absl::Status CommandJobIo::SubmitTasks() {
   // A stream cannot start over if a repeated task aligns its reads differently.
-  // No sample proves that a program is deterministic.
-  const bool may_vary = program_.is_nondeterministic() || !program_.is_split_safe();
+  // No sample proves that a program is deterministic. For duplicates, even the order of a task's
+  // records matters.
+  const bool may_vary =
+      options_.marks_duplicates || program_.is_nondeterministic() || !program_.is_split_safe();
   if (options_.is_sorted && may_vary && output_->GetStream() != nullptr) {
     FF_RETURN_IF_ERROR(output_->GetStream()->StartSpool());
   }
+  if (cram_output_.has_value()) FF_RETURN_IF_ERROR(cram_output_->PrepareAlignTasks());
   input_.StartTasks(split_check_.relates_equal_names);
   for (bool is_last = false; !is_last;) {
     FF_ASSIGN_OR_RETURN(InputTask task, input_.CutTask());
@@ -266,25 +276,51 @@ absl::Status CommandJobIo::CompleteOutput() {
   FF_RETURN_IF_ERROR(output_stream != nullptr ? output_stream->PrepareCommit()
                                               : output_->PrepareCommit());
   RecordTime(&JobTimeline::end);
-  if (is_report_stream_) {  // Before the commit, so that a signal can end the wait.
+  // Before the commit, so that a signal can end the wait.
+  if (side_streams_.contains(options_.report_path)) {
     FF_ASSIGN_OR_RETURN(report_stream_, OutputFile::Create(options_.report_path));
     FF_RETURN_IF_ERROR(report_stream_->Write(kReportStart));
   }
   return absl::OkStatus();
 }
 
-absl::Status CommandJobIo::WriteReportStream() {
-  std::optional<OutputFile> stream = std::exchange(report_stream_, std::nullopt);
-  if (!stream.has_value()) return absl::OkStatus();
-  return AddContext(
-      stream->CommitContent(state_.ReadValue(FormatJobReport).substr(kReportStart.size())),
-      "the output is published");
+std::map<std::string, std::string> CommandJobIo::FormatStatistics() const {
+  std::map<std::string, std::string> contents;
+  if (!options_.duplicate_metrics_path.empty()) {
+    contents[options_.duplicate_metrics_path] = FormatDuplicateMetrics(
+        output_driver_.load()->SumDuplicateCounts(),
+        std::filesystem::path(options_.output_path).filename(), options_.optical_distance);
+  }
+  if (!options_.flagstat_path.empty())
+    contents[options_.flagstat_path] = encoding_.FormatFlagCounts();
+  return contents;
+}
+
+absl::Status CommandJobIo::WriteSideStreams() {
+  // Concurrently, since one process can read several FIFOs in any order.
+  std::vector<std::future<absl::Status>> writes;
+  for (const auto& entry : FormatStatistics()) {
+    if (!side_streams_.contains(entry.first)) continue;
+    writes.push_back(std::async(std::launch::async, [entry]() -> absl::Status {
+      FF_ASSIGN_OR_RETURN(OutputFile stream, OutputFile::Create(entry.first));
+      return stream.CommitContent(entry.second);
+    }));
+  }
+  absl::Status status;
+  if (std::optional<OutputFile> stream = std::exchange(report_stream_, std::nullopt)) {
+    status = stream->CommitContent(state_.ReadValue(FormatJobReport).substr(kReportStart.size()));
+  }
+  for (std::future<absl::Status>& write : writes) status.Update(write.get());
+  return AddContext(status, "the output is published");
 }
 
 // Replaces no file until all are complete and durable.
 absl::Status CommandJobIo::RenameFiles() {
-  if (!options_.report_path.empty() && !is_report_stream_) {
+  if (!options_.report_path.empty() && !side_streams_.contains(options_.report_path)) {
     FF_RETURN_IF_ERROR(output_->StageFile(options_.report_path, state_.ReadValue(FormatJobReport)));
+  }
+  for (const auto& [path, content] : FormatStatistics()) {
+    if (!side_streams_.contains(path)) FF_RETURN_IF_ERROR(output_->StageFile(path, content));
   }
   FF_RETURN_IF_ERROR(output_->StageIndex(std::move(index_)));
   FF_ASSIGN_OR_RETURN(const std::filesystem::path collection_path, collection_->StageFiles());

@@ -1,12 +1,15 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <set>
 
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/mergers/merged_files.h"
 #include "map/checks/read_file_versions.h"
 #include "map/checks/split_check.h"
 #include "map/collection/collection_directory.h"
+#include "map/job/cram_output.h"
 #include "map/job/input_guard.h"
 #include "map/job/job_input.h"
 #include "map/job/job_queue.h"
@@ -20,7 +23,7 @@ struct JobDestinations {
   std::unique_ptr<OutputSink> output;
   OutputEncoding encoding;
   std::shared_ptr<CollectionDirectory> collection;
-  bool is_report_stream = false;
+  std::set<std::string> side_streams;  // The paths of the side outputs that are streams.
 };
 
 // Performs the operations of JobIo with the program and the files of `flockfork map`.
@@ -35,8 +38,8 @@ class CommandJobIo final : public JobIo {
   bool MayHavePublishedOutput() const {
     return output_->MayBePublished() && output_->GetStream() == nullptr;
   }
-  // Call it once the job has succeeded. It blocks while the reader stalls.
-  absl::Status WriteReportStream();
+  // Call it once the job has succeeded. It blocks while a reader stalls.
+  absl::Status WriteSideStreams();
 
   void PrepareProgram(JobCallback<absl::StatusOr<ProgramTraits>> on_finish) override {
     RunOnWorker(on_finish, &CommandJobIo::WaitForProgram);
@@ -92,6 +95,8 @@ class CommandJobIo final : public JobIo {
   absl::Status ConsumeTaskFile(uint64_t task_index, const TaskFile& file);
   absl::StatusOr<bool> CommitMergedFiles();
   absl::Status CompleteOutput();
+  // Returns the duplication metrics and the flag counts, by their paths.
+  std::map<std::string, std::string> FormatStatistics() const;
   absl::Status RenameFiles();
   absl::Status DiscardJob(const std::string& fork_id);
   void EndWrapperWait();
@@ -106,8 +111,9 @@ class CommandJobIo final : public JobIo {
   const std::unique_ptr<OutputSink> output_;
   OutputIndex index_;
   OutputEncoding encoding_;
+  std::optional<CramOutput> cram_output_;
   const std::shared_ptr<CollectionDirectory> collection_;
-  const bool is_report_stream_;
+  const std::set<std::string> side_streams_;
   std::optional<OutputFile> report_stream_;
   MergedFiles merged_files_;
   std::atomic<OutputDriver*> output_driver_ = nullptr;  // From the end of PrepareProgram on.

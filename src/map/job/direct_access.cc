@@ -1,6 +1,7 @@
 #include "map/job/direct_access.h"
 
 #include "base/text_file.h"
+#include "map/job/file_options.h"
 #include "map/job/job_paths.h"
 #include "output/output_path.h"
 #include "process/mount_table.h"
@@ -92,8 +93,14 @@ absl::Status CheckDirectAccess(const MapOptions& options, const AdminClient& cli
                                 {options.credentials->GetCredentials()}, is_detached);
   for (const std::string& name : ListLanePaths(options)) FF_RETURN_IF_ERROR(check.CheckInput(name));
   FF_RETURN_IF_ERROR(check.CheckOutput(options.output_path));
-  if (!is_detached || options.report_path.empty()) return absl::OkStatus();
-  return check.CheckOutput(options.report_path);
+  if (!is_detached) return absl::OkStatus();
+  for (const std::string& name : ListOptionPaths(options, kReferenceOptions)) {
+    FF_RETURN_IF_ERROR(check.CheckInput(name));
+  }
+  for (const std::string& name : ListOptionPaths(options, kSideOutputOptions)) {
+    FF_RETURN_IF_ERROR(check.CheckOutput(name));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckDetachedOutput(const std::string& path, const AdminClient& client,

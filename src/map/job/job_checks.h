@@ -15,7 +15,12 @@ inline absl::StatusOr<OutputEncoding> SelectJobEncoding(const MapOptions& option
   const OutputFormat format = SelectOutputFormat(options.output_path);
   if (options.is_sorted && format != EncodingRequest::BAM) {
     return absl::InvalidArgumentError(
-        absl::StrCat("--sort needs --output NAME.bam, not ", options.output_path));
+        absl::StrCat("--sort needs --output NAME.bam or NAME.cram, not ", options.output_path));
+  }
+  if (IsCramPath(options.output_path) && options.reference_path.empty()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--output %s needs --reference with the FASTA file of the program's index",
+                        options.output_path));
   }
   return OutputEncoding(format, std::move(read_groups), options.header_line_count);
 }

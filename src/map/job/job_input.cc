@@ -27,16 +27,18 @@ absl::Status JobInput::OpenLanes() {
 
 absl::Status JobInput::RecordVersions() {
   const std::vector<std::string> earlier_versions = options_.recorder->GetInputVersions();
-  const std::vector<std::string> lanes = ListLanePaths(options_);
-  if (!earlier_versions.empty() && earlier_versions.size() != lanes.size()) {
+  const std::vector<std::string> names = ListReadPaths(options_);
+  const size_t lane_count = ListLanePaths(options_).size();
+  if (!earlier_versions.empty() && earlier_versions.size() != names.size()) {
     return absl::UnavailableError("the lanes of --input have changed during the job");
   }
-  std::vector<std::string> versions(lanes.size());
-  for (size_t index = 0; index < lanes.size(); ++index) {
+  std::vector<std::string> versions(names.size());
+  for (size_t index = 0; index < names.size(); ++index) {
     FF_ASSIGN_OR_RETURN(
         versions[index],
         queue_.GetStorage().ConfirmInputVersion(
-            lanes[index], earlier_versions.empty() ? nullptr : &earlier_versions[index]));
+            names[index], earlier_versions.empty() ? nullptr : &earlier_versions[index],
+            index < lane_count ? InputRole::kLane : InputRole::kReference));
   }
   options_.recorder->RecordInputVersions(versions);
   return absl::OkStatus();

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "genomics/lanes/lane_paths.h"
+#include "map/job/file_options.h"
 #include "output/output_path.h"
 #include "storage/destination.h"
 #include "storage/url.h"
@@ -26,7 +27,8 @@ std::vector<std::string> ListReplacedPaths(const std::string& path) {
 }
 
 absl::Status CheckPathsAreDistinct(const std::vector<std::string>& written_paths,
-                                   const std::vector<std::string>& paths, const char* message) {
+                                   const std::vector<std::string>& paths,
+                                   const std::string& message) {
   for (const std::string& path : paths) {
     if (IsUrl(path) ? std::ranges::any_of(written_paths, std::bind_front(MayNameS3Object, path))
                     : std::ranges::any_of(written_paths, std::bind_front(IsSameFile, path))) {
@@ -47,14 +49,14 @@ absl::Status CheckS3UrlHasNoKeys(const std::string& name) {
       RedactUrl(name)));
 }
 
-absl::Status CheckOutputName(const std::string& name) {
+absl::Status CheckOutputName(const char* option_name, const std::string& name) {
   if (!IsHttpUrl(name) && !IsMistypedOutputUrl(name)) return CheckS3UrlHasNoKeys(name);
-  return absl::InvalidArgumentError("--output and --report must be paths or s3:// URLs, not " +
-                                    RedactUrl(name));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s must be a path or an s3:// URL, not %s", option_name, RedactUrl(name)));
 }
 
 // As a path, a mistyped URL would appear with its secrets in the error and in the job's record.
-absl::Status CheckInputName(const std::string& name) {
+absl::Status CheckInputName(const char* option_name, const std::string& name) {
   if (!IsMistypedUrl(name, name)) return CheckS3UrlHasNoKeys(name);
   const std::string redacted_name = RedactUrl(name);
   const size_t scheme_end = redacted_name.find("://");
@@ -64,8 +66,20 @@ absl::Status CheckInputName(const std::string& name) {
         redacted_name));
   }
   return absl::InvalidArgumentError(
-      absl::StrFormat("a URL of --input must start with s3://, http:// or https://, not '%s://'",
-                      redacted_name.substr(0, scheme_end)));
+      absl::StrFormat("a URL of %s must start with s3://, http:// or https://, not '%s://'",
+                      option_name, redacted_name.substr(0, scheme_end)));
+}
+
+absl::Status CheckSideOutputPath(const MapOptions& options, const FileOption& option) {
+  const std::vector<std::string> paths = ListReplacedPaths(options.*option.path);
+  const std::string message = absl::StrCat(option.name, " would overwrite the ");
+  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(paths, ListReadPaths(options), message + "input "));
+  for (const FileOption& other : kSideOutputOptions) {
+    if (other.path == option.path) continue;
+    FF_RETURN_IF_ERROR(CheckPathsAreDistinct(paths, ListReplacedPaths(options.*other.path),
+                                             absl::StrCat(message, "file of ", other.name, " ")));
+  }
+  return CheckPathsAreDistinct(paths, ListReplacedPaths(options.output_path), message + "output ");
 }
 
 }  // namespace
@@ -87,18 +101,36 @@ std::string RedactOutputName(const std::string& name) {
   return IsUrl(name) || IsMistypedOutputUrl(name) ? RedactUrl(name) : name;
 }
 
+std::vector<std::string> ListReadPaths(const MapOptions& options) {
+  std::vector<std::string> paths = ListLanePaths(options);
+  std::ranges::move(ListOptionPaths(options, kReferenceOptions), std::back_inserter(paths));
+  return paths;
+}
+
+std::vector<std::string> ListOutputPaths(const MapOptions& options) {
+  std::vector<std::string> paths = ListOptionPaths(options, kSideOutputOptions);
+  paths.insert(paths.begin(), options.output_path);
+  return paths;
+}
+
 std::vector<std::string> ListWrittenPaths(const MapOptions& options) {
-  std::vector<std::string> paths = ListReplacedPaths(options.output_path);
-  std::ranges::move(ListReplacedPaths(options.report_path), std::back_inserter(paths));
+  std::vector<std::string> paths;
+  for (const std::string& path : ListOutputPaths(options)) {
+    std::ranges::move(ListReplacedPaths(path), std::back_inserter(paths));
+  }
   return paths;
 }
 
 absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOptions& options) {
-  std::vector<std::string> names = ListLanePaths(options);
-  for (const std::string& name : names) FF_RETURN_IF_ERROR(CheckInputName(name));
-  for (const std::string& name : {options.output_path, options.report_path}) {
-    FF_RETURN_IF_ERROR(CheckOutputName(name));
-    names.push_back(name);
+  for (const std::string& name : ListLanePaths(options)) {
+    FF_RETURN_IF_ERROR(CheckInputName("--input", name));
+  }
+  for (const FileOption& option : kReferenceOptions) {
+    FF_RETURN_IF_ERROR(CheckInputName(option.name, options.*option.path));
+  }
+  FF_RETURN_IF_ERROR(CheckOutputName("--output", options.output_path));
+  for (const FileOption& option : kSideOutputOptions) {
+    FF_RETURN_IF_ERROR(CheckOutputName(option.name, options.*option.path));
   }
   for (const std::optional<std::string>& name : {options.file_prefix, options.collection_path}) {
     if (name.has_value() && (IsUrl(*name) || IsMistypedOutputUrl(*name))) {
@@ -106,24 +138,22 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
           "--file-prefix and --collect-directory must be paths, not " + RedactUrl(*name));
     }
   }
+  std::vector<std::string> names = ListReadPaths(options);
+  std::ranges::move(ListOutputPaths(options), std::back_inserter(names));
   return CredentialSource::Load(names);
 }
 
 absl::Status CheckReportPath(const MapOptions& options) {
-  FF_RETURN_IF_ERROR(CheckOutputName(options.report_path));
+  FF_RETURN_IF_ERROR(CheckOutputName(kReportOption.name, options.report_path));
   // A job that fails before LoadJobCredentials has succeeded would send it to the default endpoint.
   if (IsS3Url(options.report_path) && options.credentials->GetCredentials().region().empty()) {
     return absl::FailedPreconditionError("the S3 settings for --report are not loaded");
   }
-  const std::vector<std::string> reports = ListReplacedPaths(options.report_path);
-  FF_RETURN_IF_ERROR(CheckPathsAreDistinct(reports, ListLanePaths(options),
-                                           "--report would overwrite the input "));
-  return CheckPathsAreDistinct(reports, ListReplacedPaths(options.output_path),
-                               "--report would overwrite the output ");
+  return CheckSideOutputPath(options, kReportOption);
 }
 
 absl::Status CheckJobPaths(const MapOptions& options) {
-  const std::vector<std::string> inputs = ListLanePaths(options);
+  const std::vector<std::string> inputs = ListReadPaths(options);
   for (const std::string& path : inputs) {
     // Before the command opens descriptors of its own, which /dev/fd/N could name by mistake.
     if (!IsUrl(path) && access(path.c_str(), F_OK) != 0) {
@@ -132,9 +162,13 @@ absl::Status CheckJobPaths(const MapOptions& options) {
   }
   const std::vector<std::string> outputs = ListReplacedPaths(options.output_path);
   FF_RETURN_IF_ERROR(CheckPathsAreDistinct(outputs, inputs, "--output would overwrite the input "));
-  FF_RETURN_IF_ERROR(CheckReportPath(options));
-  if (!IsUrl(options.report_path)) return absl::OkStatus();
-  return ProbeDestination(options.report_path, {options.credentials->GetCredentials()}).status();
+  for (const FileOption& option : kSideOutputOptions) {
+    FF_RETURN_IF_ERROR(CheckSideOutputPath(options, option));
+    if (!IsUrl(options.*option.path)) continue;
+    FF_RETURN_IF_ERROR(
+        ProbeDestination(options.*option.path, {options.credentials->GetCredentials()}).status());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flockfork

@@ -10,8 +10,13 @@ namespace flockfork {
 // Returns the files of all inputs, with /dev/stdin for "-". A URL keeps its secrets.
 std::vector<std::string> ListLanePaths(const MapOptions& options);
 
-// Returns the paths that the job writes or deletes for its output and its report, with /dev/stdout
-// for "-".
+// Returns the lanes and the references.
+std::vector<std::string> ListReadPaths(const MapOptions& options);
+
+// Returns the values of --output and of the options for side outputs.
+std::vector<std::string> ListOutputPaths(const MapOptions& options);
+
+// Returns the paths that the job writes or deletes for those, with /dev/stdout for "-".
 std::vector<std::string> ListWrittenPaths(const MapOptions& options);
 
 // These redact a URL, also a mistyped one, and return a usable path as it is.
@@ -24,8 +29,8 @@ absl::StatusOr<std::shared_ptr<CredentialSource>> LoadJobCredentials(const MapOp
 // Fails if the report's URL is refused, or if it would overwrite another file of the job.
 absl::Status CheckReportPath(const MapOptions& options);
 
-// Fails if an input file is missing, if the output or the report would overwrite a file of the job,
-// or if the report's URL cannot be written.
+// Fails if an input or a reference is missing, if the output or a side output would overwrite a
+// file of the job, or if the URL of a side output cannot be written.
 absl::Status CheckJobPaths(const MapOptions& options);
 
 }  // namespace flockfork

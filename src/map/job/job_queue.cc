@@ -70,6 +70,11 @@ map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
   return {parameters, options.clone_hosts};
 }
 
+bool ConvertsToCram(TaskClass task_class, const proto::JobSettings& settings) {
+  return settings.has_cram() &&
+         task_class.kind == (settings.cram().is_sorted() ? TaskKind::kMerge : TaskKind::kAlign);
+}
+
 }  // namespace
 
 void JobQueue::EnableFileCollection(bool includes_temporary_files) {
@@ -179,6 +184,7 @@ void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   if (task.task_class.kind == TaskKind::kAlign) {
     *copy.settings.mutable_parent_output() = settings_.parent_output();
   }
+  if (ConvertsToCram(task.task_class, settings_)) *copy.settings.mutable_cram() = settings_.cram();
   driver_.RunOnWorker(std::move(on_finish),
                       std::bind_front(&JobQueue::SendPayload, this, handle_, std::move(copy)));
 }
@@ -221,6 +227,9 @@ void JobQueue::SubmitTask(TaskClass task_class, TaskPayload payload, TaskCallbac
   }
   driver_.HandleEvent([&](JobController& controller) {
     if (controller.GetQueue().IsClosed()) return;
+    if (!task.settings.result_key().empty() && ConvertsToCram(task_class, settings_)) {
+      task.settings.mutable_result_key()->append(settings_.cram().digest());
+    }
     if (auto entry = recovered_results_.extract(task.settings.result_key())) {
       const int64_t unix_us = entry.mapped().unix_us;
       ReceivedTask result{

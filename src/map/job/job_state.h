@@ -8,6 +8,7 @@
 
 #include "flockfork.h"
 #include "genomics/reads/task_cutter.h"
+#include "job_output/output_controller.h"
 #include "map/parent/job_parent.h"
 #include "map/shared_state.h"
 
@@ -35,12 +36,6 @@ struct JobTimeline {
   std::optional<TimePoint> planning_end;     // The last task has been submitted.
   std::optional<TimePoint> merge_end;
   std::optional<TimePoint> end;
-};
-
-struct SortProgress {
-  size_t range_count = 0;  // 0 until the first range is written.
-  size_t written_range_count = 0;
-  size_t recomputed_task_count = 0;
 };
 
 struct ForkProgress {

@@ -11,6 +11,7 @@
 
 #include "client/job_states.h"
 #include "map/job/command_job_io.h"
+#include "map/job/file_options.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
@@ -29,8 +30,8 @@ constexpr int kSignalExitStatusBase = 128;
 // How long the last messages can delay the exit after a signal.
 constexpr Duration kMessageTimeout = 3s;
 
-// Returns whether the report goes to a stream. The reader of a FIFO may open it only later.
-absl::StatusOr<bool> ProbeReportPath(const std::string& path) {
+// Returns whether `path` is a stream. The reader of a FIFO may open it only later.
+absl::StatusOr<bool> ProbeSideOutput(const std::string& path) {
   if (path.empty() || IsUrl(path)) return false;
   if (std::error_code error; std::filesystem::is_fifo(path, error)) return true;
   FF_ASSIGN_OR_RETURN(const OutputFile file, OutputFile::Create(path));
@@ -60,7 +61,7 @@ class MapJob {
     const absl::Status status = AddLogAdvice(UseOptionNames(driver_.RunUntilFinal()));
     exit_status_.set_value(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
     state_.UpdateValue([](JobProgress& progress) { progress.is_final = true; });
-    const absl::Status report_status = status.ok() ? io_.WriteReportStream() : absl::OkStatus();
+    const absl::Status stream_status = status.ok() ? io_.WriteSideStreams() : absl::OkStatus();
     RecordOutcome(status);
     display.join();
     if (status.ok()) std::cerr << "flockfork: " + state_.ReadValue(FormatSummary) + "\n";
@@ -69,7 +70,7 @@ class MapJob {
       return kSignalExitStatusBase + signal_number_;
     }
     FF_RETURN_IF_ERROR(status);
-    FF_RETURN_IF_ERROR(report_status);
+    FF_RETURN_IF_ERROR(stream_status);
     return EXIT_SUCCESS;
   }
 
@@ -150,7 +151,12 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
     FF_RETURN_IF_ERROR(collection->CreateDirectory(*options.collection_path));
   }
   absl::Cleanup discard_collection = [&collection] { collection->DiscardFiles(); };
-  FF_ASSIGN_OR_RETURN(const bool is_report_stream, ProbeReportPath(options.report_path));
+  // These files are written last, when an error would discard all of the job's work.
+  std::set<std::string> side_streams;
+  for (const std::string& path : ListOptionPaths(options, kSideOutputOptions)) {
+    FF_ASSIGN_OR_RETURN(const bool is_stream, ProbeSideOutput(path));
+    if (is_stream) side_streams.insert(path);
+  }
   auto output = std::make_unique<OutputSink>(
       options.output_path,
       DestinationOptions{options.recorder->GetEpoch(), /*has_index=*/options.is_sorted},
@@ -160,7 +166,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   // Never destroyed, since its threads can stay blocked until the process exits.
   static auto* const job =
       new MapJob(options, std::move(client),
-                 {std::move(output), std::move(encoding), collection, is_report_stream});
+                 {std::move(output), std::move(encoding), collection, std::move(side_streams)});
   return job->RunJob(create_parent);
 }
 

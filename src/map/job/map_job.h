@@ -28,6 +28,12 @@ struct MapOptions {
   bool assumes_independence = false;
   bool allow_split_dependence = false;
   bool is_sorted = false;
+  bool marks_duplicates = false;
+  uint32_t optical_distance = 100;  // In pixels.
+  // These are empty if their options are not given.
+  std::string reference_path;
+  std::string duplicate_metrics_path;
+  std::string flagstat_path;
   ff_fork_options fork_options{.min_clone_count = 1, .max_attempts = 3, .timeout_ms = 5000};
   ff_fork_attributes fork_attributes{};
   std::string clone_hosts;

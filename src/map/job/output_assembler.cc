@@ -70,6 +70,7 @@ absl::StatusOr<std::string> OutputAssembler::AppendTask(const LoadedOutput& outp
     ++consumed_task_count_;
     FF_RETURN_IF_ERROR(ConsumeDetails(output));
   }
+  if (!encoding_.IsSorted()) encoding_.AddFlagCounts(output.index, summary);
   FF_ASSIGN_OR_RETURN(std::string literal,
                       encoding_.AddTaskHeader(output.index, *output.header, summary));
   if (!encoding_.IsSorted()) return WriteOutput(std::move(literal), output);
@@ -82,9 +83,19 @@ absl::StatusOr<std::string> OutputAssembler::AppendRange(size_t range_index,
   if (range_index == 0) {
     FF_ASSIGN_OR_RETURN(const std::string blocks, encoding_.FinishHeader());
     sorted_header_ += blocks;
-    FF_RETURN_IF_ERROR(index_.StartIndex(sorted_header_));
+    if (encoding_.IsCram()) {
+      cram_index_.emplace(sorted_header_.size());
+    } else {
+      FF_RETURN_IF_ERROR(bam_index_.StartIndex(sorted_header_));
+    }
   }
-  FF_RETURN_IF_ERROR(index_.AddRange(output.details, output.summary->output().size_bytes()));
+  const uint64_t range_bytes = output.summary->output().size_bytes();
+  if (cram_index_.has_value()) {
+    cram_index_->AddRange(output.details, range_bytes);
+  } else {
+    FF_RETURN_IF_ERROR(bam_index_.AddRange(output.details, range_bytes));
+  }
+  encoding_.AddFlagCounts(range_index, *output.summary);
   return WriteOutput(range_index == 0 ? sorted_header_ : "", output);
 }
 
@@ -98,7 +109,8 @@ absl::StatusOr<std::string> OutputAssembler::WriteOutput(std::string literal,
 
 absl::StatusOr<OutputIndex> OutputAssembler::FinishIndex() {
   if (!encoding_.IsSorted()) return OutputIndex();
-  FF_ASSIGN_OR_RETURN(std::string content, index_.FinishIndex());
+  if (cram_index_.has_value()) return OutputIndex{".crai", cram_index_->FinishIndex()};
+  FF_ASSIGN_OR_RETURN(std::string content, bam_index_.FinishIndex());
   const bool is_bai = content.starts_with("BAI");
   return OutputIndex{is_bai ? ".bai" : ".csi", std::move(content)};
 }

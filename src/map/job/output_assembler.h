@@ -1,6 +1,7 @@
 #pragma once
 
 #include "genomics/alignments/bam_index.h"
+#include "genomics/alignments/cram_conversion.h"
 #include "genomics/alignments/output_encoding.h"
 #include "job_output/output_io.h"
 #include "map/job/output_sink.h"
@@ -40,8 +41,9 @@ class OutputAssembler {
   OutputSink& sink_;
   const TaskConsumer consume_task_;
   size_t consumed_task_count_ = 0;
-  std::string sorted_header_;  // BGZF blocks.
-  BamIndex index_;
+  std::string sorted_header_;  // In the output's format.
+  BamIndex bam_index_;
+  std::optional<CramIndex> cram_index_;  // Replaces bam_index_.
 
   absl::Mutex mutex_;
   std::vector<BufferAllocator> free_allocators_ ABSL_GUARDED_BY(mutex_);

@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "base/parallel.h"
+#include "genomics/duplicates/duplicate_metrics.h"
 #include "job_output/stored_bytes.h"
 
 namespace flockfork {
@@ -83,6 +84,13 @@ absl::StatusOr<OutputIndex> OutputDriver::WaitForOutput() {
   return assembler_.FinishIndex();
 }
 
+proto::DuplicateCounts OutputDriver::SumDuplicateCounts() {
+  const absl::MutexLock lock(&mutex_);
+  proto::DuplicateCounts total;
+  for (const auto* counts : controller_.ListDuplicateCounts()) AddDuplicateCounts(*counts, total);
+  return total;
+}
+
 void OutputDriver::StopOutput() {
   HandleEvent([this] { controller_.StopOutput(absl::CancelledError()); });
   const absl::MutexLock lock(&mutex_);
@@ -94,11 +102,9 @@ void OutputDriver::HandleEvent(const std::function<void()>& handle_event) {
   const absl::MutexLock lock(&mutex_);
   handle_event();
   changed_.NotifyAll();
-  if (controller_.GetRangeCount() == 0) return;
-  state_.UpdateValue([this](JobProgress& progress) {
-    progress.sort = {controller_.GetRangeCount(), controller_.GetAppendedRangeCount(),
-                     controller_.GetRecomputedTaskCount()};
-  });
+  if (!is_sorted_) return;
+  state_.UpdateValue(
+      [this](JobProgress& progress) { progress.sort = controller_.GetSortProgress(); });
 }
 
 void OutputDriver::StartThread(std::function<absl::Status()> operation) {
@@ -167,7 +173,7 @@ void OutputDriver::ProbeHosts() {
   while (true) {
     std::this_thread::sleep_for(kProbeInterval);
     absl::ReleasableMutexLock lock(&mutex_);
-    if (controller_.GetRangeCount() > 0) return;
+    if (controller_.GetSortProgress().range_count > 0) return;
     const SummaryCallback on_failure = controller_.StartProbe();
     std::vector<proto::JobFileExtent> extents;
     for (const auto& [host, file] : last_run_files_) {
@@ -273,8 +279,9 @@ void OutputDriver::RunPartitionTask(proto::PartitionRequest request, SummaryCall
 void OutputDriver::RunMergeTask(proto::MergeRequest request, const std::string& content_key,
                                 SummaryCallback on_finish) {
   proto::TaskInput input;
+  const TaskKind kind = request.has_decision() ? TaskKind::kDecision : TaskKind::kMerge;
   *input.mutable_merge() = std::move(request);
-  queue_.SubmitTask({TaskKind::kMerge}, SerializeInput(input),
+  queue_.SubmitTask({kind}, SerializeInput(input),
                     MakeTaskCallback("a merge task of --sort", std::move(on_finish)), content_key);
 }
 

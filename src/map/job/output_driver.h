@@ -22,6 +22,8 @@ class OutputDriver final : private OutputIo {
   absl::Status AddTask(InputTask task);
   // Returns once the sink has all outputs.
   absl::StatusOr<OutputIndex> WaitForOutput();
+  // Call it after WaitForOutput.
+  proto::DuplicateCounts SumDuplicateCounts();
   // Starts no further operation, and waits briefly for the running writes to an upload.
   void StopOutput();
 

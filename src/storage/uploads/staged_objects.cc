@@ -58,7 +58,8 @@ absl::StatusOr<bool> StagedObjects::IsOutputReplaced() const {
 
 absl::StatusOr<bool> StagedObjects::IsIndexOfLaterJob(const std::string& url) const {
   const proto::StagedFiles::Output& output = files_.output();
-  if (url != output.url() + ".bai" && url != output.url() + ".csi") return false;
+  const auto is_index_suffix = [&](const char* suffix) { return url == output.url() + suffix; };
+  if (std::ranges::none_of(kOutputIndexSuffixes, is_index_suffix)) return false;
   FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(output.url(), access_));
   return object.has_index && object.object_id != output.object_id();
 }
@@ -122,8 +123,9 @@ absl::StatusOr<bool> StagedObjects::ReplaceIndexes() const {
   if (files_.has_index()) FF_RETURN_IF_ERROR(CompleteUploadIf(files_.index(), may_replace));
   for (const OldIndex& index : files_.old_indexes()) FF_RETURN_IF_ERROR(RemoveOldIndex(index));
   if (!files_.has_output()) return has_seen_object;
-  FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + ".bai"));
-  FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + ".csi"));
+  for (const char* suffix : kOutputIndexSuffixes) {
+    FF_RETURN_IF_ERROR(RemoveConcurrentIndex(files_.output().url() + suffix));
+  }
   return has_seen_object;
 }
 

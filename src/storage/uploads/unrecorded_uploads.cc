@@ -43,9 +43,12 @@ absl::Status AbortEmptyUploads(const std::string& url, const StorageAccess& acce
 
 }  // namespace
 
-void AbortUnrecordedUploads(const std::string& output_name, const std::string& report_name,
+void AbortUnrecordedUploads(const std::string& output_name,
+                            std::span<const std::string> side_output_names,
                             const StorageAccess& access) {
-  if (IsS3Url(report_name)) AbortEmptyUploads(report_name, access).IgnoreError();
+  for (const std::string& name : side_output_names) {
+    if (IsS3Url(name)) AbortEmptyUploads(name, access).IgnoreError();
+  }
   if (!IsS3Url(output_name) || !AbortEmptyUploads(output_name, access).ok()) return;
   for (const std::string& url : ListIndexPaths(output_name)) {
     if (!AbortEmptyUploads(url, access).ok()) return;
