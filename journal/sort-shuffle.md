@@ -31,6 +31,8 @@ To get a genome's shape from 4 million reads, we forced tasks of 400 reads and t
 but libdeflate 58% and 45%. These are single runs, and libdeflate's own time differed by a factor of two between them, for a reason that we did not find.
 The merge of 10,000 cursors itself takes 0.7 µs for each record. Prefetching the next cursor was not tried.
 
+At first eight merges ran on each host, which suffices for BAM and its compression threads. A merge to CRAM has one thread, so the limit is now the core count plus two. Its gain was not measured.
+
 ## Where the time goes
 
 `mock_aligner.c` on 2 million reads with constant qualities, three clones on 6 cores. Of all samples, libdeflate had 29% (6.7 µs for

@@ -169,6 +169,19 @@ TEST(OutputHistoryTest, SizeOfAMergeRequestDoesNotDependOnTheTaskCount) {
   EXPECT_THAT(request_sizes, testing::SizeIs(1));
 }
 
+TEST(OutputHistoryTest, PendingMergesFollowTheCoreCount) {
+  for (const uint32_t core_count : {1, 16}) {
+    SimulatedPool pool(/*seed=*/1);
+    pool.task_count = 250;
+    pool.core_count = core_count;
+    pool.options.is_sorted = true;
+    pool.options.part_limits = {.alignment_bytes = 1, .min_bytes = 1};
+    pool.StartController();
+    ASSERT_NO_FATAL_FAILURE(FinishAndCheckJob(pool));
+    EXPECT_EQ(pool.max_pending_merge_count, core_count + 2);
+  }
+}
+
 TEST(PartLimitsTest, TenThousandPartsHoldTheLargestS3Object) {
   const PartLimits limits{
       .min_bytes = 8 << 20, .max_bytes = uint64_t{5} << 30, .max_count = 10'000};

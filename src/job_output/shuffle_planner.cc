@@ -106,6 +106,7 @@ void ShufflePlanner::StartPartitionTask(const std::shared_ptr<Group>& group) {
       group->table.state = Producer::kMissing;
       context_.on_failure(*summary, start_time);
     } else {
+      max_core_count_ = std::max<size_t>(max_core_count_, summary->core_count());
       context_.losses.RecordResult(group->table, std::move(summary));
     }
     context_.on_change();

@@ -38,7 +38,8 @@ class ShufflePlanner {
   const std::vector<Splitter>& GetSplitters() const { return splitters_; }
   size_t GetRangeCount() const { return splitters_.size() - 1; }
   size_t GetHostCount() const { return host_count_; }
-  size_t GetMaxMergeCount() const { return kMergesPerHost * host_count_; }
+  // A merge can have a single thread. More queued ones would all fail after the loss of a host.
+  size_t GetMaxMergeCount() const { return (max_core_count_ + kSpareMergesPerHost) * host_count_; }
 
   // Drops the tables that are lost, or that name lost runs. Call it before those become missing.
   void ApplyLoss(const Loss& loss);
@@ -52,8 +53,8 @@ class ShufflePlanner {
   std::string ComputeContentKey(size_t range_index) const;
 
  private:
-  // Enough for the cores of a large host.
-  static constexpr size_t kMergesPerHost = 8;
+  // One waits for its slices, and one for a slot.
+  static constexpr size_t kSpareMergesPerHost = 2;
 
   struct Group {
     std::string host;
@@ -71,6 +72,7 @@ class ShufflePlanner {
   const std::vector<Splitter> splitters_;
   const ShuffleContext context_;
   size_t host_count_ = 0;
+  size_t max_core_count_ = 0;  // Among the hosts of the partition tasks.
   std::set<size_t> ungrouped_indexes_;
   std::vector<std::shared_ptr<Group>> groups_;
   uint64_t record_digest_ = 0;  // Of the checksums of all tasks.

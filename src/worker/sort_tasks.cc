@@ -206,6 +206,7 @@ absl::StatusOr<proto::TaskSummary> BuildSliceTable(const proto::PartitionRequest
   }
   proto::TaskSummary summary;
   *summary.mutable_file() = file.name;
+  summary.set_core_count(GetUsableCoreCount());
   return summary;
 }
 
