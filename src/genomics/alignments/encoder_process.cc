@@ -96,7 +96,12 @@ absl::Status EncoderProcess::StartEncoder(const EncodingRequest& request, Unique
   posix_spawn_file_actions_addclosefrom_np(&actions, end_fd);
   std::vector<char*> arguments(command.size() + 1);
   for (size_t index = 0; index < command.size(); ++index) arguments[index] = command[index].data();
-  const std::array<char*, 1> environment{};  // Without the program's LD_PRELOAD and library path.
+  // A heap on huge pages that never shrinks avoids most of the encoder's page faults.
+  std::string tunables =
+      "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=0x2000000:"
+      "glibc.malloc.trim_threshold=0x10000000";
+  // It has neither the program's LD_PRELOAD nor its library path.
+  const std::array<char*, 2> environment{tunables.data()};
   const int error_number =
       posix_spawn(&pid_, arguments[0], &actions, nullptr, arguments.data(), environment.data());
   posix_spawn_file_actions_destroy(&actions);
