@@ -2,7 +2,7 @@
 
 #include "job_output/output_controller.h"
 #include "map/job/job_queue.h"
-#include "map/job/output_assembler.h"
+#include "map/output/output_assembler.h"
 
 namespace flockfork {
 

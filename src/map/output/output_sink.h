@@ -6,7 +6,7 @@
 #include <deque>
 #include <future>
 
-#include "map/job/part_sources.h"
+#include "map/output/part_sources.h"
 #include "map/record/job_recorder.h"
 #include "storage/staged_files.h"
 

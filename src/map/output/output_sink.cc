@@ -1,4 +1,4 @@
-#include "map/job/output_sink.h"
+#include "map/output/output_sink.h"
 
 #include "job_output/part_planner.h"
 

@@ -4,7 +4,7 @@
 #include "genomics/alignments/cram_conversion.h"
 #include "genomics/alignments/output_encoding.h"
 #include "job_output/output_io.h"
-#include "map/job/output_sink.h"
+#include "map/output/output_sink.h"
 
 namespace flockfork {
 

@@ -1,4 +1,4 @@
-#include "map/job/part_sources.h"
+#include "map/output/part_sources.h"
 
 #include "base/file_io.h"
 #include "base/spool_file.h"

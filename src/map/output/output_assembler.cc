@@ -1,4 +1,4 @@
-#include "map/job/output_assembler.h"
+#include "map/output/output_assembler.h"
 
 #include "job_output/stored_bytes.h"
 
