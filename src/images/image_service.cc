@@ -39,7 +39,7 @@ absl::StatusOr<std::string> ImageService::StartFork(const proto::LaunchImageRequ
   std::future<absl::StatusOr<std::string>> fork_id = outcome->get_future();
   FF_RETURN_IF_ERROR(TryStartThread([&] {
     std::thread([this, launch, opened, callbacks] {
-      LaunchFork(context_, table_, launch, opened->image, callbacks);
+      LaunchFork(context_, table_, launch, opened->AcquireImage(), callbacks);
     }).detach();
   }));
   return fork_id.get();

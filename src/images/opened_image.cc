@@ -5,8 +5,11 @@
 #include "base/status.h"
 #include "images/description_migration.h"
 #include "images/image_files.h"
-#include "paging/stored/image_file.h"
+#include "paging/pager.h"
+#include "paging/stored/image_file_pages.h"
 #include "protocol/image_interface.h"
+#include "results/replica_file.h"
+#include "results/replica_placement.h"
 #include "results/result_service.h"
 #include "store/fork_store.h"
 #include "store/image_catalog.h"
@@ -14,7 +17,7 @@
 namespace flockfork {
 namespace {
 
-constexpr size_t kMaxOpenedImageCount = 8;  // Each can hold 16 MiB of blocks.
+constexpr size_t kMaxOpenedImageCount = 8;  // Each can retain 32 MiB of blocks.
 
 // Reads an image file from its replicas, which repairs and drains can move. Thread-safe.
 class ReplicatedFile {
@@ -31,6 +34,15 @@ class ReplicatedFile {
     if (!absl::IsDataLoss(size_bytes.status())) return size_bytes;
     return AddContext(size_bytes.status(),
                       "the stored image is lost; run `flockfork serve --detach --replace`");
+  }
+
+  // Reads whole chunks of this host's replica, and leaves their verification to the caller.
+  absl::StatusOr<size_t> ReadLocalChunks(uint64_t offset, std::span<std::byte> destination) const {
+    proto::ResultRecord file = GetFile();
+    if (!HasReplicaOn(file, context_.this_host.name())) return absl::NotFoundError("no replica");
+    return DecodeReplicaChunks(context_.data_directory,
+                               MakeResultReference(image_id_, /*clone_id=*/0, std::move(file)),
+                               offset, destination);
   }
 
  private:
@@ -55,14 +67,16 @@ class ReplicatedFile {
 };
 
 absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
-                                      const proto::StoredImageRecord& record) {
+                                      const proto::StoredImageRecord& record,
+                                      std::shared_ptr<SegmentBudget> budget) {
   if (record.parts().empty()) return MakeImageNotFoundError(record.image_id());
   const auto image = std::make_shared<CapturedImage>();
   image->image_id = absl::HexStringToBytes(record.image_id());
   const auto file = std::make_shared<ReplicatedFile>(context, record);
   FF_ASSIGN_OR_RETURN(
       const auto reader,
-      ImageFileReader::Open(std::bind_front(&ReplicatedFile::ReadBytes, file), image->image_id));
+      ImageFileReader::Open(std::bind_front(&ReplicatedFile::ReadBytes, file), image->image_id,
+                            std::bind_front(&ReplicatedFile::ReadLocalChunks, file)));
   proto::StoredImageData data;
   proto::ImageFiles startup_files;
   const auto descriptor = std::make_shared<proto::Descriptor>();
@@ -81,13 +95,16 @@ absl::StatusOr<OpenedImage> ReadImage(const ClusterContext& context,
   image->summary = {data.process_command(), record.memory_bytes(), record.affinity_key(),
                     descriptor->platform()};
   image->descriptor = descriptor;
-  image->pages = reader;
+  FF_ASSIGN_OR_RETURN(auto pages, ImageFilePages::Create(reader, std::move(budget)));
   const auto files = std::make_shared<ImageFiles>(context, record.image_id(), startup_files);
   image->stored_files = files;
-  return OpenedImage{record.image_id(), image,
+  return OpenedImage{record.image_id(),
+                     image,
+                     std::move(pages),
                      MigrateProgramDescription(data.program_description(),
                                                startup_files.setup().fork_time_ns(), *descriptor),
-                     data.default_clone_hosts(), files};
+                     data.default_clone_hosts(),
+                     files};
 }
 
 }  // namespace
@@ -111,6 +128,17 @@ absl::StatusOr<ForkRequest> OpenedImage::MakeForkRequest(
   return request;
 }
 
+SharedCapturedImage OpenedImage::AcquireImage() const {
+  const auto launched_image = std::make_shared<CapturedImage>(*image);
+  launched_image->pages = pages->StartTransfer();
+  return launched_image;
+}
+
+OpenedImages::OpenedImages(const ClusterContext& context)
+    : context_(context), segment_budget_(std::make_shared<SegmentBudget>()) {
+  segment_budget_->get_limit_bytes = [&pager = context.pager] { return pager.GetSpareBytes(); };
+}
+
 std::shared_ptr<const OpenedImage> OpenedImages::FindImage(const std::string& image_id) {
   const absl::MutexLock lock(&mutex_);
   const auto known = std::ranges::find(images_, image_id, &OpenedImage::image_id);
@@ -123,10 +151,13 @@ absl::StatusOr<std::shared_ptr<const OpenedImage>> OpenedImages::OpenImage(
     const proto::StoredImageRecord& record) {
   std::shared_ptr<const OpenedImage> opened = FindImage(record.image_id());
   if (opened == nullptr) {
-    FF_ASSIGN_OR_RETURN(OpenedImage image, ReadImage(context_, record));
-    CloseImage(record.image_id());  // A concurrent call can have added it.
+    FF_ASSIGN_OR_RETURN(OpenedImage image, ReadImage(context_, record, segment_budget_));
+    CloseImage(record.image_id());    // A concurrent call can have added it.
+    decltype(images_) closed_images;  // See CloseImage.
     const absl::MutexLock lock(&mutex_);
-    if (images_.size() == kMaxOpenedImageCount) images_.pop_back();
+    if (images_.size() == kMaxOpenedImageCount) {
+      closed_images.splice(closed_images.end(), images_, std::prev(images_.end()));
+    }
     opened = images_.emplace_front(std::make_shared<OpenedImage>(std::move(image)));
   }
   opened->files->LoadAddedFiles(record).IgnoreError();  // The queries that need them wait.
@@ -141,8 +172,13 @@ std::vector<std::string> OpenedImages::ListImageIds() const {
 }
 
 void OpenedImages::CloseImage(const std::string& image_id) {
+  // Destroyed without the lock, because that waits for read-ahead from another host.
+  decltype(images_) closed_images;
   const absl::MutexLock lock(&mutex_);
-  images_.remove_if([&](const auto& image) { return image->image_id == image_id; });
+  images_.remove_if([&](const auto& image) {
+    if (image->image_id == image_id) closed_images.push_back(image);
+    return image->image_id == image_id;
+  });
 }
 
 }  // namespace flockfork

@@ -99,6 +99,8 @@ uint64_t Pager::GetIdleBytes() const { return context_->cache.GetIdleBytes(); }
 
 uint64_t Pager::GetOpenBytes() const { return context_->cache.GetOpenBytes(); }
 
+uint64_t Pager::GetSpareBytes() const { return context_->cache.GetSpareBytes(); }
+
 uint64_t Pager::MeasureObtainableBytes() { return context_->cache.MeasureObtainableBytes(); }
 
 void Pager::ReserveMemory(uint64_t total_bytes) { context_->cache.ReserveMemory(total_bytes); }

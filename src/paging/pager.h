@@ -44,6 +44,8 @@ class Pager {
   uint64_t GetIdleBytes() const;
   // Returns the other part.
   uint64_t GetOpenBytes() const;
+  // Returns what the images and ReserveMemory leave of PagerOptions::memory_limit_bytes.
+  uint64_t GetSpareBytes() const;
   // Returns PagerOptions::read_available_bytes, which must be set, plus what eviction can add.
   uint64_t MeasureObtainableBytes();
 

@@ -1,5 +1,7 @@
 #include "results/chunk_codec.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 
 namespace flockfork {
@@ -59,6 +61,15 @@ absl::StatusOr<std::span<const std::byte>> ChunkDecoder::Decode(EncodedChunk chu
                                             chunk.data.data(), chunk.data.size());
   if (ZSTD_isError(result) == 0) return bytes;
   return absl::DataLossError(absl::StrCat("corrupt chunk: ", ZSTD_getErrorName(result)));
+}
+
+absl::StatusOr<size_t> ChunkDecoder::DecodeInto(EncodedChunk chunk,
+                                                std::span<std::byte> destination) {
+  FF_ASSIGN_OR_RETURN(const auto bytes, Decode(chunk, [&](size_t size_bytes) {
+                        return destination.first(size_bytes);
+                      }));
+  if (!chunk.is_compressed) std::ranges::copy(bytes, destination.begin());
+  return bytes.size();
 }
 
 }  // namespace flockfork

@@ -59,6 +59,8 @@ class ChunkDecoder {
   // Like Decode, but decompresses into the memory that `allocate` returns for the decoded size.
   absl::StatusOr<std::span<const std::byte>> Decode(EncodedChunk chunk,
                                                     const BufferAllocator& allocate);
+  // Writes the decoded bytes to the start of `destination`, which has room. Returns their number.
+  absl::StatusOr<size_t> DecodeInto(EncodedChunk chunk, std::span<std::byte> destination);
 
  private:
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{nullptr, ZSTD_freeDCtx};

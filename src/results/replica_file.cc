@@ -15,6 +15,7 @@ namespace flockfork {
 namespace {
 
 constexpr uint64_t kWritebackBytes = 8 << 20;
+constexpr size_t kMinCachedHashCount = 1024;
 
 absl::Status CheckIsResponsive(const DataDirectory& directory) {
   if (!directory.IsStalled()) return absl::OkStatus();
@@ -40,10 +41,10 @@ class ReplicaRead {
     if (!reader.ok()) return ReportDamage(reader.status());
     if (offset == end) return absl::OkStatus();
 
-    FF_ASSIGN_OR_RETURN(const std::vector<ChunkHash> hashes, LoadChunkHashes(*reader));
+    FF_ASSIGN_OR_RETURN(const SharedChunkHashes hashes, LoadChunkHashes(*reader, offset));
     while (offset < end) {
       FF_ASSIGN_OR_RETURN(const DecodedChunk chunk, ReadChunk(*reader, offset / kChunkBytes));
-      if (!hashes.empty() && ComputeChunkHash(chunk.bytes) != hashes[offset / kChunkBytes]) {
+      if (ComputeChunkHash(chunk.bytes) != (*hashes)[offset / kChunkBytes]) {
         return ReportDamage(absl::DataLossError(absl::StrCat("wrong hash at offset ", offset)));
       }
       auto bytes = chunk.bytes.subspan(offset % kChunkBytes);
@@ -69,15 +70,20 @@ class ReplicaRead {
     return DecodedChunk{*chunk, *bytes};
   }
 
-  absl::StatusOr<std::vector<ChunkHash>> LoadChunkHashes(ReplicaReader& reader) {
+  absl::StatusOr<SharedChunkHashes> LoadChunkHashes(ReplicaReader& reader, uint64_t offset) {
+    ChunkHashCache& cache = directory_.GetChunkHashCache();
+    SharedChunkHashes hashes = cache.FindHashes(key_);
     if (record_.digest_kind() != proto::ResultRecord::BLOCK_CHECKSUMS) {
-      auto hashes = reader.ReadChunkHashes();
-      if (!hashes.ok()) return ReportDamage(hashes.status());
+      // An audit starts at offset 0, and must also find damaged hashes in the file.
+      if (hashes != nullptr && offset > 0) return hashes;
+      auto stored_hashes = reader.ReadChunkHashes();
+      if (!stored_hashes.ok()) return ReportDamage(stored_hashes.status());
+      hashes = std::make_shared<std::vector<ChunkHash>>(*std::move(stored_hashes));
+      if (hashes->size() >= kMinCachedHashCount) cache.AddHashes(key_, hashes);
       return hashes;
     }
+    if (hashes != nullptr) return hashes;
     // Only the whole file can be checked against this kind of digest.
-    ChunkHashCache& cache = directory_.GetChunkHashCache();
-    if (auto hashes = cache.FindHashes(key_); !hashes.empty()) return hashes;
     ResultHasher hasher(record_.digest_kind());
     while (hasher.GetSize() < record_.size_bytes()) {
       FF_ASSIGN_OR_RETURN(const auto chunk, ReadChunk(reader, hasher.GetSize() / kChunkBytes));
@@ -87,8 +93,9 @@ class ReplicaRead {
     if (hasher.MakeRecord().digest() != record_.digest()) {
       return ReportDamage(absl::DataLossError("the contents do not match the digest"));
     }
-    cache.AddHashes(key_, hasher.GetChunkHashes());
-    return hasher.GetChunkHashes();
+    hashes = std::make_shared<std::vector<ChunkHash>>(hasher.GetChunkHashes());
+    cache.AddHashes(key_, hashes);
+    return hashes;
   }
 
   absl::Status ReportDamage(const absl::Status& cause) const {
@@ -135,6 +142,12 @@ proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t 
   result.mutable_key()->set_clone_id(clone_id);
   *result.mutable_record() = std::move(record);
   return result;
+}
+
+absl::StatusOr<UniqueFd> OpenReplicaFile(const DataDirectory& directory,
+                                         const proto::ResultReference& result) {
+  return directory.OpenFile(result.key().fork_id(),
+                            GetReplicaFileName(result.key().clone_id(), result.record().digest()));
 }
 
 absl::StatusOr<ReplicaWriter> ReplicaWriter::Create(const DataDirectory& directory,
@@ -235,13 +248,30 @@ absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::Result
   return ReplicaRead(directory, result, consume).ReadRange(offset, offset + size);
 }
 
+absl::StatusOr<size_t> DecodeReplicaChunks(const DataDirectory& directory,
+                                           const proto::ResultReference& result, uint64_t offset,
+                                           std::span<std::byte> destination) {
+  FF_CHECK(offset % kChunkBytes == 0);
+  FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
+  FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenReplicaFile(directory, result));
+  FF_ASSIGN_OR_RETURN(auto reader, ReplicaReader::Open(file.Get(), result.record()));
+  ChunkDecoder decoder;
+  size_t total_bytes = 0;
+  for (const uint64_t end = result.record().size_bytes(); offset < end; offset += kChunkBytes) {
+    const size_t chunk_bytes = std::min(kChunkBytes, end - offset);
+    if (total_bytes + chunk_bytes > destination.size()) break;
+    FF_ASSIGN_OR_RETURN(const EncodedChunk chunk, reader.ReadChunk(offset / kChunkBytes));
+    FF_RETURN_IF_ERROR(decoder.DecodeInto(chunk, destination.subspan(total_bytes)).status());
+    total_bytes += chunk_bytes;
+  }
+  return total_bytes;
+}
+
 absl::Status ReadReplicaFileBytes(const DataDirectory& directory,
                                   const proto::ResultReference& result, uint64_t offset,
                                   uint64_t size, const ChunkConsumer& consume) {
   FF_RETURN_IF_ERROR(CheckIsResponsive(directory));
-  const absl::StatusOr<UniqueFd> file =
-      directory.OpenFile(result.key().fork_id(),
-                         GetReplicaFileName(result.key().clone_id(), result.record().digest()));
+  const absl::StatusOr<UniqueFd> file = OpenReplicaFile(directory, result);
   if (!file.ok())
     return absl::IsResourceExhausted(file.status()) ? file.status() : absl::OkStatus();
   ChunkBuffer buffer;

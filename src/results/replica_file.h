@@ -27,6 +27,9 @@ bool IsReplicaObsolete(const proto::ForkTombstone& tombstone, uint32_t clone_id,
 proto::ResultReference MakeResultReference(const std::string& fork_id, uint32_t clone_id,
                                            proto::ResultRecord record);
 
+absl::StatusOr<UniqueFd> OpenReplicaFile(const DataDirectory& directory,
+                                         const proto::ResultReference& result);
+
 // Leaves no file unless CommitReplica succeeds. After an error the writer must be discarded.
 class ReplicaWriter {
  public:
@@ -70,6 +73,14 @@ absl::Status VerifyReplicaFile(const DataDirectory& directory, const proto::Resu
 // verifies all of it, and meanwhile passes empty chunks as a sign of progress.
 absl::Status ReadReplicaFile(const DataDirectory& directory, const proto::ResultReference& result,
                              uint64_t offset, uint64_t size, const ChunkConsumer& consume);
+
+// Decodes the chunks of this host's replica from `offset`, a multiple of kChunkBytes, into
+// `destination`, as far as they fit whole. Returns the number of bytes. It verifies the checksums
+// but not the hashes, so it is for contents with digests of their own. It reports no damage: after
+// an error or a mismatch, the caller uses ReadReplicaFile.
+absl::StatusOr<size_t> DecodeReplicaChunks(const DataDirectory& directory,
+                                           const proto::ResultReference& result, uint64_t offset,
+                                           std::span<std::byte> destination);
 
 // Passes the unverified bytes [offset, offset + size) of the replica's file to `consume`, as far as
 // the file has them. Unreadable ones are zeros.

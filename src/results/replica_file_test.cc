@@ -100,6 +100,23 @@ TEST_F(ReplicaFileTest, ReadsRangesOfCompressedAndRawChunks) {
   ExpectRangesMatch(result, text, offsets);
 }
 
+TEST_F(ReplicaFileTest, DecodesTheChunksThatFitAndVerifiesTheirChecksums) {
+  const std::string text =
+      MakeRandomBases(kChunkBytes) + MakeRandomBytes(kChunkBytes) + MakeRandomBases(100'000);
+  const proto::ResultReference result = WriteReplica(text);
+  std::string bytes(2 * kChunkBytes + 1, '\0');
+  const auto decode_chunks = [&](uint64_t offset) {
+    return DecodeReplicaChunks(*directory_, result, offset,
+                               std::as_writable_bytes(std::span(bytes)));
+  };
+  for (const size_t offset : {0UL, kChunkBytes}) {
+    const size_t size_bytes = GetValue(decode_chunks(offset));
+    EXPECT_TRUE(bytes.substr(0, size_bytes) == text.substr(offset, 2 * kChunkBytes)) << offset;
+  }
+  FlipFileByte(GetPath(result), kChunkBytes);
+  EXPECT_TRUE(absl::IsDataLoss(decode_chunks(0).status()));
+}
+
 TEST_F(ReplicaFileTest, DigestDoesNotDependOnCompression) {
   const std::string text = MakeRandomBases(kChunkBytes + 100'000);
   EXPECT_EQ(WriteReplica(text).record().digest(),

@@ -60,10 +60,7 @@ absl::Status CheckFileSize(const DataDirectory& directory,
                            const proto::ReadReplicaRequest& request) {
   const proto::ResultReference& result = request.result();
   FF_RETURN_IF_ERROR(ReadReplicaFile(directory, result, 0, 0, {}));
-  FF_ASSIGN_OR_RETURN(
-      const UniqueFd file,
-      directory.OpenFile(result.key().fork_id(),
-                         GetReplicaFileName(result.key().clone_id(), result.record().digest())));
+  FF_ASSIGN_OR_RETURN(const UniqueFd file, OpenReplicaFile(directory, result));
   const off_t file_bytes = lseek(file.Get(), 0, SEEK_END);
   if (std::cmp_less_equal(file_bytes, request.max_file_bytes())) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(

@@ -85,14 +85,15 @@ absl::StatusOr<size_t> ResultService::ReadResult(const std::string& fork_id, uin
                                                  const proto::ResultRecord& result, uint64_t offset,
                                                  std::span<std::byte> destination) {
   size_t total_bytes = 0;
-  const auto append = [&](std::span<const std::byte> bytes) {
-    std::ranges::copy(bytes, destination.subspan(total_bytes).begin());
-    total_bytes += bytes.size();
+  ChunkDecoder decoder;
+  const auto append = [&](EncodedChunk chunk) -> absl::Status {
+    FF_ASSIGN_OR_RETURN(const size_t size_bytes,
+                        decoder.DecodeInto(chunk, destination.subspan(total_bytes)));
+    total_bytes += size_bytes;
     return absl::OkStatus();
   };
   FF_RETURN_IF_ERROR(parts_->client.ReadResult(MakeResultReference(fork_id, clone_id, result),
-                                               offset, destination.size(),
-                                               CreateDecodingConsumer(append)));
+                                               offset, destination.size(), append));
   return total_bytes;
 }
 

@@ -10,7 +10,7 @@
 #include "base/file_io.h"
 #include "checkpoint/snapshot.h"
 #include "cluster/host/restored_process.h"
-#include "paging/stored/image_file.h"
+#include "paging/stored/image_file_pages.h"
 #include "paging/testing/test_host.h"
 #include "process/process_socket.h"
 
@@ -54,7 +54,8 @@ absl::Status RunImage(const char* path, bool is_foreign) {
   spec.mutable_generation_key()->resize(sizeof GenerationSecret::key);
   spec.set_serialized_descriptor(descriptor.SerializeAsString());
   const TestHost host({.max_copied_bytes = 0});
-  host.GetTransport().SetSource(file);
+  FF_ASSIGN_OR_RETURN(const auto pages, ImageFilePages::Create(file));
+  host.GetTransport().SetSource(pages->StartTransfer());
   FF_ASSIGN_OR_RETURN(const auto image, OpenForkImage(host.GetPager(), /*files=*/nullptr, spec, {},
                                                       /*snapshot=*/nullptr));
   host.GetTransport().GetLastSession().SendPages({0, descriptor.layout().page_count()});

@@ -380,6 +380,12 @@ uint64_t ImageCache::GetOpenBytes() const {
   return usage.total_bytes - usage.idle_bytes - usage.unverified_bytes;
 }
 
+uint64_t ImageCache::GetSpareBytes() const {
+  const absl::MutexLock lock(&mutex_);
+  const uint64_t unreserved_bytes = options_.memory_limit_bytes - reserved_bytes_;
+  return unreserved_bytes - std::min(unreserved_bytes, MeasureUsage().total_bytes);
+}
+
 ImageCache::Usage ImageCache::MeasureUsage() const {
   Usage usage;
   absl::flat_hash_set<const BackingFile*> counted_files = {nullptr};

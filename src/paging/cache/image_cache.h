@@ -48,6 +48,7 @@ class ImageCache {
   uint64_t GetStoredBytes() const;
   uint64_t GetIdleBytes() const;
   uint64_t GetOpenBytes() const;
+  uint64_t GetSpareBytes() const;
   uint64_t MeasureObtainableBytes();
 
  private:

@@ -4,11 +4,6 @@
 #include "base/status.h"
 
 namespace flockfork {
-namespace {
-
-constexpr uint64_t kBlocksPerChunk = std::tuple_size_v<ImageFileChunk>;
-
-}  // namespace
 
 ImageFileEncoder::ImageFileEncoder(const proto::ImageFileHeader& header,
                                    std::shared_ptr<PageSource> pages)
@@ -54,11 +49,11 @@ absl::Status ImageFileEncoder::EncodeNextBlock() {
 }
 
 absl::StatusOr<std::shared_ptr<ImageFileReader>> ImageFileReader::Open(
-    ReadAtFunction read_at, const std::string& image_id) {
+    ReadAtFunction read_at, const std::string& image_id, ReadAtFunction read_quickly) {
   proto::ImageFileHeader header;
   FF_ASSIGN_OR_RETURN(ImageFileGeometry geometry, ReadImageFileHeader(read_at, image_id, header));
-  return std::shared_ptr<ImageFileReader>(
-      new ImageFileReader(std::move(read_at), std::move(header), std::move(geometry)));
+  return std::shared_ptr<ImageFileReader>(new ImageFileReader(
+      std::move(read_at), std::move(read_quickly), std::move(header), std::move(geometry)));
 }
 
 absl::StatusOr<std::shared_ptr<ImageFileReader>> ImageFileReader::Open(
@@ -71,62 +66,16 @@ absl::StatusOr<std::shared_ptr<ImageFileReader>> ImageFileReader::Open(
       image_id);
 }
 
-absl::Status ImageFileReader::ReadPages(PageIndex first_page, std::span<std::byte> destination) {
-  const MutablePageSpan output{first_page, destination};
-  const PageRange range = output.GetRange();
-  if (range.GetEnd() > header_.layout().page_count()) {
-    return absl::OutOfRangeError(
-        absl::StrFormat("pages [%d, %d) exceed the image", range.first_page, range.GetEnd()));
-  }
-  PageIndex next_page = first_page;
-  const auto zero_pages_below = [&](PageIndex end) {
-    std::ranges::fill(output.Slice({next_page, end - next_page}).bytes, std::byte{0});
-  };
-  for (auto [index, end_index] = geometry_.FindBlocks(range); index < end_index; ++index) {
-    const uint64_t chunk_index = index / kBlocksPerChunk;
-    CacheEntry& entry = cache_[chunk_index % cache_.size()];
-    const absl::MutexLock lock(&entry.mutex);
-    if (entry.chunk_index != chunk_index) {
-      if (entry.chunk == nullptr) entry.chunk = std::make_unique<ImageFileChunk>();
-      entry.chunk_index.reset();
-      FF_RETURN_IF_ERROR(ReadChunk(chunk_index, *entry.chunk));
-      entry.chunk_index = chunk_index;
-    }
-    const std::span<const std::byte> block_bytes = (*entry.chunk)[index % kBlocksPerChunk].pages;
-    geometry_.VisitBlockRuns(index, [&](PageRange pages, PageRange slots) {
-      const PageRange part = IntersectRanges(pages, range);
-      if (part.page_count == 0) return;
-      zero_pages_below(part.first_page);
-      const ConstPageSpan source{pages.first_page,
-                                 block_bytes.subspan(slots.first_page * kPageSize)};
-      std::ranges::copy(source.Slice(part).bytes, output.Slice(part).bytes.begin());
-      next_page = part.GetEnd();
-    });
-  }
-  zero_pages_below(range.GetEnd());
-  return absl::OkStatus();
-}
-
-absl::Status ImageFileReader::VerifyAllBlocks() const {
-  const auto chunk = std::make_unique<ImageFileChunk>();
-  for (uint64_t index = 0; index * kBlocksPerChunk < geometry_.GetBlockCount(); ++index) {
-    FF_RETURN_IF_ERROR(ReadChunk(index, *chunk));
-  }
-  return absl::OkStatus();
-}
-
-absl::Status ImageFileReader::ReadChunk(uint64_t chunk_index, ImageFileChunk& chunk) const {
-  uint64_t block_index = chunk_index * kBlocksPerChunk;
-  const std::span<ImageFileBlock> blocks =
-      std::span(chunk).first(std::min(kBlocksPerChunk, geometry_.GetBlockCount() - block_index));
+absl::Status ImageFileReader::ReadSealedBlocks(const ReadAtFunction& read_at, uint64_t first_index,
+                                               std::span<ImageFileBlock> blocks) const {
   FF_RETURN_IF_ERROR(
-      ReadExactly(read_at_, geometry_.GetBlockOffset(block_index), std::as_writable_bytes(blocks)));
-  for (ImageFileBlock& block : blocks) {
-    if (!geometry_.VerifyBlock(block_index, block)) {
+      ReadExactly(read_at, geometry_.GetBlockOffset(first_index), std::as_writable_bytes(blocks)));
+  for (uint64_t index = first_index; const ImageFileBlock& block : blocks) {
+    if (block.seal != geometry_.ComputeSeal(index, block)) {
       return absl::DataLossError(
-          absl::StrFormat("block %d of the image file does not match its digests", block_index));
+          absl::StrFormat("block %d of the image file does not match its seal", index));
     }
-    ++block_index;
+    ++index;
   }
   return absl::OkStatus();
 }

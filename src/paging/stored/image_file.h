@@ -1,10 +1,7 @@
 // Writes and reads complete image files: a header, and every data page with its digest.
 #pragma once
 
-#include <absl/synchronization/mutex.h>
-
 #include <memory>
-#include <optional>
 
 #include "base/unique_fd.h"
 #include "memory/page_source.h"
@@ -33,36 +30,41 @@ class ImageFileEncoder {
   std::span<const std::byte> unread_bytes_;
 };
 
-// Returns only pages that match their digests, and DataLoss for a damaged block. Thread-safe.
-class ImageFileReader final : public PageSource {
+// Thread-safe. ImageFilePages reads pages through it.
+class ImageFileReader {
  public:
-  // Both return DataLoss if the header is damaged or has another `image_id`.
-  static absl::StatusOr<std::shared_ptr<ImageFileReader>> Open(ReadAtFunction read_at,
-                                                               const std::string& image_id);
+  // Both return DataLoss if the header is damaged or has another `image_id`. `read_quickly`, which
+  // can be null, reads the same file as `read_at`, but omits its checks and its repairs.
+  static absl::StatusOr<std::shared_ptr<ImageFileReader>> Open(
+      ReadAtFunction read_at, const std::string& image_id, ReadAtFunction read_quickly = nullptr);
   static absl::StatusOr<std::shared_ptr<ImageFileReader>> Open(UniqueFd file,
                                                                const std::string& image_id);
 
   const proto::ImageFileHeader& GetHeader() const { return header_; }
-  absl::Status ReadPages(PageIndex first_page, std::span<std::byte> destination) override;
-  absl::Status VerifyAllBlocks() const;
+  const ImageFileGeometry& GetGeometry() const { return geometry_; }
+  // Both fail if the digests of a block are damaged. The caller compares the pages with them.
+  absl::Status ReadBlocks(uint64_t first_index, std::span<ImageFileBlock> blocks) const {
+    return ReadSealedBlocks(read_at_, first_index, blocks);
+  }
+  bool TryReadBlocksQuickly(uint64_t first_index, std::span<ImageFileBlock> blocks) const {
+    return read_quickly_ != nullptr && ReadSealedBlocks(read_quickly_, first_index, blocks).ok();
+  }
 
  private:
-  // Consecutive reads mostly need the same chunk.
-  struct CacheEntry {
-    absl::Mutex mutex;
-    std::optional<uint64_t> chunk_index ABSL_GUARDED_BY(mutex);
-    std::unique_ptr<ImageFileChunk> chunk ABSL_GUARDED_BY(mutex);
-  };
+  ImageFileReader(ReadAtFunction read_at, ReadAtFunction read_quickly,
+                  proto::ImageFileHeader header, ImageFileGeometry geometry)
+      : read_at_(std::move(read_at)),
+        read_quickly_(std::move(read_quickly)),
+        header_(std::move(header)),
+        geometry_(std::move(geometry)) {}
 
-  ImageFileReader(ReadAtFunction read_at, proto::ImageFileHeader header, ImageFileGeometry geometry)
-      : read_at_(std::move(read_at)), header_(std::move(header)), geometry_(std::move(geometry)) {}
-
-  absl::Status ReadChunk(uint64_t chunk_index, ImageFileChunk& chunk) const;
+  absl::Status ReadSealedBlocks(const ReadAtFunction& read_at, uint64_t first_index,
+                                std::span<ImageFileBlock> blocks) const;
 
   const ReadAtFunction read_at_;
+  const ReadAtFunction read_quickly_;
   const proto::ImageFileHeader header_;
   const ImageFileGeometry geometry_;
-  std::array<CacheEntry, 16> cache_;
 };
 
 }  // namespace flockfork

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace flockfork {
 namespace {
@@ -38,7 +39,20 @@ void CompressionPolicy::RecordFrame(Encoding encoding, size_t page_count, size_t
   remaining_skip_count_ = next_skip_count_ < 4 ? 0 : next_skip_count_;
 }
 
+void CompressionPolicy::RecordPreparation(Duration total_duration, Duration load_duration) {
+  preparation_duration_ += total_duration;
+  load_duration_ += load_duration;
+  has_loaded_pages_ |= load_duration > Duration{};
+}
+
 void CompressionPolicy::RecordCpuWait(double time_share) {
+  const Duration preparation_duration = std::exchange(preparation_duration_, {});
+  if (const Duration load_duration = std::exchange(load_duration_, {});
+      load_duration > Duration{}) {
+    time_share *= 1 - ToSeconds(load_duration) / ToSeconds(preparation_duration);
+  } else if (has_loaded_pages_ && preparation_duration == Duration{}) {
+    time_share = 0;  // No frame takes a whole interval to compress.
+  }
   effort_ = std::clamp(effort_ + kEffortGain * (kToleratedCpuWait - time_share), 0.0, 2.0);
 }
 

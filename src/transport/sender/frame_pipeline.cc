@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "transport/verifying_page_source.h"
+
 namespace flockfork {
 namespace {
 
@@ -26,8 +28,11 @@ struct FramePipeline::Preparation {
   PageList failed_pages;
   uint64_t mismatch_count = 0;
   absl::Status read_status;
+  Duration total_duration{};
+  Duration load_duration{};
 
   void PrepareFrame(PeerContext& context) {
+    const TimePoint start_time = Clock::now();
     const FrameOrder& order = frame.order;
     ByteBuffer encoded = AllocateFrameBuffer(order.encoding, order.pages.size());
     // Raw pages are read into their frame. An offer is hashed in slices, which stay in the cache.
@@ -54,23 +59,23 @@ struct FramePipeline::Preparation {
     }
     if (!content.pages.empty()) frame.encoded = EncodeFrame(content, std::move(encoded));
     frame.order.pages = std::move(content.pages);
+    total_duration = Clock::now() - start_time;
   }
 
   // Reads `pages` to the start of `buffer`, and appends them and their digests to `content`.
   void ReadSnapshot(PeerContext& context, std::span<const PageIndex> pages,
                     std::span<std::byte> buffer, Frame& content) {
-    ForEachRun(pages, [&](PageRange run, size_t index) {
-      read_status.Update(context.config.snapshot->ReadPages(
-          run.first_page, buffer.subspan(index * kPageSize, run.page_count * kPageSize)));
-    });
+    // A known digest can be outdated: the kernel zeroes a MADV_FREE page of the snapshot at any
+    // time.
+    std::vector<PageDigest> digests(pages.size());
+    const absl::StatusOr<Duration> duration = ReadPagesAndDigests(
+        *context.config.snapshot, pages, buffer.first(pages.size() * kPageSize), digests);
+    read_status.Update(duration.status());
     if (!read_status.ok()) {
       failed_pages.insert(failed_pages.end(), pages.begin(), pages.end());
       return;
     }
-    // A known digest can be outdated: the kernel zeroes a MADV_FREE page of the snapshot at any
-    // time.
-    std::vector<PageDigest> digests(pages.size());
-    ComputePageDigests(buffer.first(pages.size() * kPageSize), digests);
+    load_duration += *duration;
     context.digests.InsertDigests(pages, digests);
     AppendPages(pages, digests, content);
   }
@@ -128,6 +133,7 @@ void FramePipeline::FinishPreparation(Preparation& preparation) {
   PreparedFrame& frame = preparation.frame;
   Lane& lane = GetLane(frame.order.priority);
   --lane.running_count;
+  compression_policy_.RecordPreparation(preparation.total_duration, preparation.load_duration);
   context_.counters.digest_mismatches += preparation.mismatch_count;
   if (preparation.read_status.ok()) {
     context_.read_failure_count = 0;

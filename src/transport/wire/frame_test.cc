@@ -117,5 +117,20 @@ TEST(CompressionPolicyTest, StopsWhileTheLinkWaitsForTheCpuAndThenResumes) {
   EXPECT_EQ(policy.SelectEncoding(), Encoding::kZstd);
 }
 
+TEST(CompressionPolicyTest, ContinuesWhileTheLinkWaitsForStorage) {
+  CompressionPolicy policy(Compression::kAdaptive);
+  for (int index = 0; index < 20; ++index) {
+    // In the other intervals all workers are blocked.
+    if (index % 4 == 0) policy.RecordPreparation(/*total_duration=*/20ms, /*load_duration=*/19ms);
+    policy.RecordCpuWait(0.8);
+  }
+  EXPECT_EQ(policy.SelectEncoding(), Encoding::kZstd);
+  for (int index = 0; index < 20; ++index) {
+    policy.RecordPreparation(/*total_duration=*/20ms, /*load_duration=*/0ms);
+    policy.RecordCpuWait(0.8);
+  }
+  EXPECT_EQ(policy.SelectEncoding(), Encoding::kRaw);
+}
+
 }  // namespace
 }  // namespace flockfork
