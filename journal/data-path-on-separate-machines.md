@@ -27,3 +27,36 @@ Without Flockfork, run 3 took 158 s. A first job of 2 million reads on cold host
 - One sampled host was 20 to 30% idle during the alignment, and the storage machines' tunnels took 60 to 87% of a core each. A task holds its slot while it reads its input, and the input is read up to three times: by the trace, the scan and the task.
 - For 300 parts, `ListParts` and the completion took 0.1 s each, so they are not the stall.
 - By the code, a detached parent's server reads and verifies a whole chunk for each page request that misses its small cache. That is the likely cause of the 77 s.
+
+## Second question
+
+The figures from here on are of development builds between the commits `3e673cad` and `eca30630`. Release 0.6.0 lacks the changes of runs 7 and 9, which were [ported afterwards](job-speed-changes.md).
+
+With enough storage machines to bring the storage floor below F / 2, where do the hosts idle, what is the stall before the commit, and does the job scale from 32 to 128 hosts?
+
+MinIO now ran on 16 machines with 3 cores, as one erasure set. Of 65 workers, three had an older kernel, so 62 took a clone. F was 43.9 s; equal pieces took the hosts 32 to 58 s.
+The storage floor was again not measured, so it is not known whether this was the reference cluster. The times of the phases come from a temporary trace of each task's kind, start and end.
+
+| Run | Change or job | Seconds | Alignment ends | Merge ends | Notes |
+|---|---|---|---|---|---|
+| 7, 8 | S3 to sorted BAM. Scans and uploads leave their slots, and a further slot stays for four tasks | 85.5, 90.3 | 69.0, 74.8 | 76.6, 82.3 | Three sampled hosts were 36 to 57% idle. The running alignments swung between 2 and 310 |
+| 9, 10 | Also four times the lookahead, a limit on traces, smaller first ranges, repeats on idle hosts, and MinIO's data in memory | 77.4, 77.5 | 61.7, 61.8 | 70.0, 69.7 | 1.76 F. The last alignment ends 2 s after the last start, instead of 7. `map` took 12 to 13 CPU s |
+| 11 | As 9, to BAM in input order | 71.8 | 69.9 | | 1.64 F |
+| 12 | As 9, from the submitter's files to SAM in a pipe | 117 | 97.6 | | `map` took 365 CPU s. Without Flockfork: 194 s |
+
+The changes of runs 7 and 9 came together with changes of the storage, so no gain is known by itself. Runs 9 and 10 have one ETag, and the records of runs 9 and 11 have one digest.
+None was compared with plain minimap2, whose checksum is of its own SAM text. No job lost a part or stalled at its commit, so the stall's cause stays unknown. 32 and 128 hosts were not run.
+
+The repair of a lost part was written afterwards, and was tested with a proxy only. It happens at the commit, from the job files, because a redundant upload can still delete a part after any earlier check.
+A part number for each attempt was not built: the scheduler and the HTTP client repeat a request without the controller's knowledge.
+
+| Where the 33.5 s above F go in run 9 | Seconds | To try |
+|---|---|---|
+| The alignment | 18 | A scan or trace takes 1.7 s at the median and up to 8 s, and about 250 run at once for the first 25 s, beside the smallest tasks. Only traces have a limit. Limit scans too, and read a range once for its trace and its scan |
+| The merge, in two waves of 3 s | 8 | Smaller first ranges, so that uploads start before 3.3 s have passed |
+| Uploads after the merge, and the commit | 7.5 | The 9.4 GB went at 0.85 to 1 GB/s. CRAM would be smaller |
+
+In run 12, all hosts stop three times for 4 to 14 s, and the pipe is written for 19 s after the last task. That suggests that the command's ordered reads of the outputs are the limit; six run at once.
+The probe of the submitter's inbound link gave an output floor of 48.5 s.
+
+A run's blocks have 16 KiB. At 800 million reads, a range would take about 12 KB from each of 10,600 runs, so by estimate a merge would fetch more than twice its bytes.

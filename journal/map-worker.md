@@ -31,7 +31,7 @@ With tasks of 12 million bases, one profile of 8 s had 90% in minimap2's own cod
 |---|---|
 | Cores divided by the thread option | Not built: it needs a profile for each program, and misses serial phases |
 | One for each core | Not built: with `-t 4` on 4 cores, each task takes four times as long, and so does the end of the job |
-| Two, and more while cores are idle | Chosen. A further slot ends with its task, so the count follows the load. Full tasks took 2.0 s in two slots, and 5.5 s in five |
+| Two, and more while cores are idle | Chosen. A further slot ended with its task, so the count followed the load; [remote storage](data-path-on-separate-machines.md) made it stay for four. Full tasks took 2.0 s in two slots, and 5.5 s in five |
 
 The guess that idle cores always mean spare capacity was wrong: see [map-on-tasks.md](map-on-tasks.md) for
 cold hosts. The price of its remedy is that a program with few threads uses only two slots until the
