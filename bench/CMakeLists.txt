@@ -1,4 +1,5 @@
 add_subdirectory(capture)
+add_subdirectory(genome)
 add_subdirectory(guests)
 add_subdirectory(image)
 
@@ -10,4 +11,4 @@ target_link_libraries(cut_benchmark PRIVATE ff_alignments)
 
 # What scripts/demo.sh needs, without the tests.
 add_custom_target(demo_programs)
-add_dependencies(demo_programs fork_guest generate_genome installed_programs)
+add_dependencies(demo_programs fork_guest generate_genome installed_programs simulate_sample)

@@ -19,6 +19,16 @@ These have their input and output in --storage, check each output, and need stan
   storage-bam     `flockfork map` to BAM in input order
   storage-floor   the hosts of `peer` read the input, and write as many bytes as the last of these
 
+These take a whole genome in four lanes from --storage to a marked CRAM there:
+  genome-host           runs on each of --peer-hosts, and serves the next five cases
+  genome-input          the hosts generate the lanes
+  genome-floor          the compute floor
+  genome-digest         stores a digest of plain minimap2's records
+  genome-peer           the job without Flockfork
+  genome-storage-floor  the hosts read the input, and write as many bytes as the last job
+  genome-job            a detached job of the detached --parent
+  genome-check          checks the last job's records and their order
+
 `standalone` and `peer` store the expected checksum, and `floors` the floors, beside the inputs.
 An output with another checksum ends the benchmark. The build's programs must be in PATH.
 """
@@ -36,6 +46,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmark_pool import BenchmarkError, JsonObject, find_pool, round_floats
+from genome.cases import GENOME_CASES, GenomeBenchmark
 from host_monitor import TICKS_PER_SECOND, monitor_job, read_stat_file
 from job_inputs import (
     DEFAULT_MEGABASE_COUNT,
@@ -59,7 +70,7 @@ from stored_bam import check_stored_bam
 SORTED_CASES = ("sorted", "samtools-sort", "check-sorted")
 STORAGE_CASES = ("storage-sorted", "storage-bam", "storage-floor")
 PIPE_CASES = ("standalone", "peer", "floors", "new-parent", "resident", "digest")
-CASES = (*PIPE_CASES, *SORTED_CASES, *STORAGE_CASES)
+CASES = (*PIPE_CASES, *SORTED_CASES, *STORAGE_CASES, *GENOME_CASES)
 DIGEST_NAMES = ("checksum", "digest", "ordered_digest")
 REFERENCE_FIGURES = {*DIGEST_NAMES, "compressed_output_bytes", "floor_seconds"}
 
@@ -294,6 +305,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_intermixed_args()
     if unknown_cases := set(options.cases) - set(CASES):
         parser.error(f"unknown cases: {', '.join(unknown_cases)}")
+    if len({case in GENOME_CASES for case in options.cases}) > 1:
+        parser.error("the genome cases have their own input, so run them separately")
     return options
 
 
@@ -309,9 +322,12 @@ def enter_submitting_host() -> None:
 def main() -> None:
     options = parse_options()
     try:
-        enter_submitting_host()
+        is_genome = not set(options.cases).isdisjoint(GENOME_CASES)
+        if not is_genome:
+            enter_submitting_host()
         with contextlib.ExitStack() as stack:
-            benchmark = JobBenchmark(options, stack)
+            benchmark: GenomeBenchmark | JobBenchmark
+            benchmark = GenomeBenchmark(options) if is_genome else JobBenchmark(options, stack)
             for case in options.cases:
                 figures = round_floats({"case": case} | benchmark.run_case(case))
                 if not options.details:

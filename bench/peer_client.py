@@ -10,6 +10,7 @@ import fcntl
 import itertools
 import json
 import math
+import shlex
 import socket
 import statistics
 import subprocess
@@ -52,12 +53,12 @@ def call_hosts(
         return list(executor.map(call_host, addresses))
 
 
-def cut_pieces(read_paths: Sequence[Path], pair_count: int) -> Iterator[list[bytes]]:
-    """Yields pieces of `pair_count` pairs, as one zstd stream for each mate."""
+def cut_pieces(read_commands: Sequence[str], pair_count: int) -> Iterator[list[bytes]]:
+    """Yields pieces of `pair_count` pairs, as one zstd stream for each mate's shell command."""
     # With pipes of the default size, igzip is blocked for nearly half of the time.
     enlarge_pipe = f'perl -e "fcntl(STDIN, {fcntl.F_SETPIPE_SZ}, {PIPE_BYTES})"'
     script = f"""
-        igzip -dc "$1" | {{
+        eval "$1" | igzip -dc | {{
           {enlarge_pipe}
           split --lines {4 * pair_count} - "$2" \
             --filter '{enlarge_pipe}; zstd -1 -T3 >"$FILE" && echo "$FILE"'
@@ -65,10 +66,10 @@ def cut_pieces(read_paths: Sequence[Path], pair_count: int) -> Iterator[list[byt
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         cutters = [
             subprocess.Popen(
-                ["bash", "-o", "pipefail", "-c", script, "-", path, f"{directory}/{path.name}."],
+                ["bash", "-o", "pipefail", "-c", script, "-", command, f"{directory}/{index}."],
                 stdout=subprocess.PIPE,
             )
-            for path in read_paths
+            for index, command in enumerate(read_commands)
         ]
         for lines in zip(*(cutter.stdout or () for cutter in cutters)):
             paths = [Path(line.decode().rstrip("\n")) for line in lines]
@@ -115,7 +116,8 @@ class Peer:
             )
             download = executor.submit(write_outputs, connections, decoder)
             checksum = executor.submit(compute_record_checksum, decoder, has_header=False)
-            pieces = cut_pieces(self.read_paths, pair_count)
+            commands = [f"cat {shlex.quote(str(path))}" for path in self.read_paths]
+            pieces = cut_pieces(commands, pair_count)
             uploads = [
                 executor.submit(send_piece, connection, piece)
                 for connection, piece in zip(connections, pieces, strict=True)

@@ -1,10 +1,12 @@
 """A shared directory or a prefix in S3, used with plain clients: curl and coreutils."""
 
 import os
+import re
 import shlex
+import shutil
 import subprocess
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,6 +45,42 @@ class PlainStorage:
         else:
             copy = f"cp {source} {target}.partial && mv {target}.partial {target}"
             run_script(f"test -e {target} || {{ {copy}; }}")
+
+    def read_size(self, file_name: str) -> int:
+        if not self.is_s3():
+            return Path(self.get_name(file_name)).stat().st_size
+        headers = run_script(f"{_CURL} --head {self._quote_name(file_name)}").decode()
+        return int(re.findall(r"(?i)content-length: (\d+)", headers)[0])
+
+    def start_upload(self, file_name: str) -> str:
+        """Returns the ID of an upload in parts."""
+        if not self.is_s3():
+            return ""
+        reply = run_script(f"{_CURL} --request POST {self._quote_name(file_name)}?uploads=")
+        return str(re.findall(r"<UploadId>(.*)</UploadId>", reply.decode())[0])
+
+    def upload_part(self, file_name: str, upload_id: str, part_number: int, path: Path) -> str:
+        """Returns the part's receipt."""
+        if not self.is_s3():
+            return str(shutil.copy(path, self.get_name(f"{file_name}.part{part_number}")))
+        query = shlex.quote(f"?partNumber={part_number}&uploadId={upload_id}")
+        arguments = f"--upload-file {path} --write-out '%header{{etag}}'"
+        return run_script(f"{_CURL} {arguments} {self._quote_name(file_name)}{query}").decode()
+
+    def complete_upload(self, file_name: str, upload_id: str, receipts: Sequence[str]) -> None:
+        target = self._quote_name(file_name)
+        if not self.is_s3():
+            run_script(f"cat {shlex.join(receipts)} >{target}; rm {shlex.join(receipts)}")
+            return
+        parts = "".join(
+            f"<Part><PartNumber>{number}</PartNumber><ETag>{receipt}</ETag></Part>"
+            for number, receipt in enumerate(receipts, start=1)
+        )
+        run_script(
+            f"{_CURL} --data-binary @- --header Content-Type:text/xml "
+            + f"{target}?uploadId={shlex.quote(upload_id)}",
+            f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode(),
+        )
 
     def delete_file(self, file_name: str) -> None:
         command = f"{_CURL} --request DELETE" if self.is_s3() else "rm -f"
