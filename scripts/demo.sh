@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs on a local pool, at a size that fits this machine. Times a fork of a process that holds a
-# minimap2 index. Then aligns gzip reads to sorted, indexed BAM through a resident minimap2, and
-# compares the result with that of minimap2 and samtools alone.
+# minimap2 index. Then aligns gzip reads through a resident minimap2 to a sorted, indexed CRAM with
+# marked duplicates, and compares the result with that of minimap2 and samtools alone.
 #
 # Usage: scripts/demo.sh [--no-build]
 set -euo pipefail
@@ -55,8 +55,9 @@ cd "$work_directory"
 print_step "Generating a genome of $megabase_count Mbp, its index, and $pair_count read pairs"
 generate_genome --megabases "$megabase_count" >genome.fa
 minimap2 -v 1 -x sr -t "$core_count" -d genome.mmi genome.fa
-wgsim -S 1 -N "$pair_count" -1 150 -2 150 -e 0.01 genome.fa r1.fq r2.fq &>/dev/null
-gzip --fast r1.fq r2.fq
+for mate in 1 2; do
+  simulate_sample genome.fa 1 1 0 "$pair_count" "$mate" | gzip --fast >"r$mate.fq.gz"
+done
 
 print_step "Starting $((clone_count + 1)) hosts with $link_mbit Mbit/s links"
 flockfork local up --hosts $((clone_count + 1)) --link-mbit "$link_mbit"
@@ -72,18 +73,37 @@ exec {ready_fd}< <(exec_verbosely flockfork serve genome -- "${aligner[@]}" '{1}
 serve_pid=$!
 read -r -u "$ready_fd"
 
-print_step "Aligning gzip reads to sorted, indexed BAM on $clone_count hosts"
+print_step "Aligning gzip reads to a sorted, marked and indexed CRAM on $clone_count hosts"
 (exec_verbosely flockfork map --parent genome --clones "$clone_count" \
-  --input r1.fq.gz --input r2.fq.gz --sort --output sample.bam)
+  --input r1.fq.gz --input r2.fq.gz --sort --mark-duplicates \
+  --reference genome.fa --output sample.cram)
 
-print_step "Checking the result against minimap2 and samtools sort alone"
-"${aligner[@]}" -t "$core_count" r1.fq.gz r2.fq.gz | samtools sort --write-index -o plain.bam
-cmp <(samtools view plain.bam) <(samtools view sample.bam)
+print_step "Checking the result against minimap2 and samtools alone"
+"${aligner[@]}" -t "$core_count" r1.fq.gz r2.fq.gz | samtools view -1 -o plain.bam
+samtools sort --reference genome.fa --write-index -o plain.cram plain.bam
+# Prints the records of the file $1, or of its region $2, without what the marking has added.
+print_alignments() {
+  samtools view --reference genome.fa --remove-flags DUP --remove-tag MC,MQ "$@"
+}
+cmp <(print_alignments plain.cram) <(print_alignments sample.cram)
 # A region query reads the index.
 region=contig1:250000-750000
-cmp <(samtools view plain.bam "$region") <(samtools view sample.bam "$region")
-record_count=$(samtools view --count sample.bam)
+cmp <(print_alignments plain.cram "$region") <(print_alignments sample.cram "$region")
+record_count=$(samtools view --count sample.cram)
+
+# samtools breaks ties differently, so only the counts are equal. The tests compare with Picard.
+count_duplicates() {
+  samtools view --count --require-flags DUP --exclude-flags UNMAP,SECONDARY,SUPPLEMENTARY "$1"
+}
+duplicate_count=$(count_duplicates sample.cram)
+expected_count=$(samtools fixmate -m -u plain.bam - | samtools sort -u | samtools markdup -u - - |
+  count_duplicates -)
+if ((duplicate_count != expected_count)); then
+  echo "sample.cram has $duplicate_count duplicates, but samtools marks $expected_count" >&2
+  exit 1
+fi
 
 print_step "Result"
 echo "$figures"
-printf '%-15s%s\n' "Sorted BAM" "$record_count records, equal to a plain run's in content and order"
+printf '%-15s%s\n' "Marked CRAM" "$record_count records, equal to a plain run's in content and order"
+printf '%-15s%s\n' "Duplicates" "$duplicate_count reads, as many as samtools markdup finds"
