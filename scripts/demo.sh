@@ -76,7 +76,7 @@ read -r -u "$ready_fd"
 print_step "Aligning gzip reads to a sorted, marked and indexed CRAM on $clone_count hosts"
 (exec_verbosely flockfork map --parent genome --clones "$clone_count" \
   --input r1.fq.gz --input r2.fq.gz --sort --mark-duplicates \
-  --reference genome.fa --output sample.cram)
+  --reference genome.fa --output sample.cram --flagstat sample.flagstat)
 
 print_step "Checking the result against minimap2 and samtools alone"
 "${aligner[@]}" -t "$core_count" r1.fq.gz r2.fq.gz | samtools view -1 -o plain.bam
@@ -89,6 +89,7 @@ cmp <(print_alignments plain.cram) <(print_alignments sample.cram)
 # A region query reads the index.
 region=contig1:250000-750000
 cmp <(print_alignments plain.cram "$region") <(print_alignments sample.cram "$region")
+cmp <(samtools flagstat sample.cram) sample.flagstat
 record_count=$(samtools view --count sample.cram)
 
 # samtools breaks ties differently, so only the counts are equal. The tests compare with Picard.

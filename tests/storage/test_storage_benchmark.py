@@ -24,3 +24,31 @@ def test_storage_cases_report_their_figures(shared_pool, tmp_path, uses_s3):
     _, *jobs, floors = map(json.loads, output.splitlines())
     assert [job["file_bytes"] > 0 and "submitter_cpu_seconds" in job for job in jobs] == [True] * 2
     assert floors["floor_seconds"]["storage"] > 0
+
+
+def test_genome_cases_check_a_marked_cram(create_pool, tmp_path):
+    pool = create_pool(3)
+    network = StorageNetwork(pool)
+    addresses = {host: address for address, host in network.hosts_by_address.items()}
+    with run_s3_server(network) as server:
+        environment = pool.environment | format_s3_variables(server.endpoint_url)
+        environment["PATH"] = f"{BUILD_DIRECTORY}/bin:{environment['PATH']}"
+        options = ["--megabases=1", "--reads=8000", "--clones=2", "--threads=1", "--parent=genome"]
+        options += [f"--storage={server.create_bucket()}"]
+        options += [f"--peer-hosts={addresses['host0']},{addresses['host1']}"]
+
+        def format_command(host, *cases):
+            return ["local", "exec", host, "--", BENCHMARK_PATH, tmp_path / host, *options, *cases]
+
+        for host in ("host0", "host1"):
+            command = format_command(host, "genome-host")
+            process = pool.start_command(*command, env=environment)
+            assert process.stdout.readline() == "ready\n", process.stderr.read()
+        aligner = ["minimap2", "-v1", "-t1", "-ax", "sr", tmp_path / "host0" / "genome-1.mmi"]
+        pool.run_command("serve", "genome", "--detach", "--", *aligner, "{1}", "{2}")
+        names = ("input", "floor", "digest", "peer", "job", "check", "storage-floor")
+        command = format_command("host0", *(f"genome-{name}" for name in names))
+        output = pool.run_command(*command, env=environment, timeout_seconds=300).stdout
+    figures = dict(zip(names, map(json.loads, output.splitlines()), strict=True))
+    assert figures["peer"]["record_count"] == figures["check"]["record_count"] >= 8000
+    assert figures["check"]["duplicate_count"] > 0 and figures["job"]["floor_ratio"] > 0
