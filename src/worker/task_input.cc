@@ -1,6 +1,7 @@
 #include "worker/task_input.h"
 
 #include "genomics/alignments/bam_lane.h"
+#include "genomics/reads/mate_name_check.h"
 #include "genomics/reads/scan_task.h"
 #include "storage/location.h"
 
@@ -30,6 +31,10 @@ absl::StatusOr<std::vector<std::string>> ReadTaskInput(const TaskContext& contex
       return ReadTaskText(reads, access, OpenSequentialLane);
     };
     FF_ASSIGN_OR_RETURN(texts.emplace_back(), ReadStorage(context, read_text));
+  }
+  // A sample has no segments, and its reads are checked in their own tasks.
+  if (texts.size() == 2 && !input.reads(0).segments().empty()) {
+    FF_RETURN_IF_ERROR(CheckMatesAreInStep(texts[0], texts[1]));
   }
   return texts;
 }

@@ -63,3 +63,22 @@ def test_merged_sam_file_keeps_reads_whose_names_start_with_an_at_sign(
         for directory in (tmp_path, tmp_path / "standalone")
     )
     assert records == expected_records and len(records) >= len(READS)
+
+
+@pytest.mark.parametrize("removed_index", [0, 700])
+def test_mates_that_are_out_of_step_are_refused(shared_pool, tmp_path, removed_index):
+    first_mates, second_mates = generate_reads()
+    del first_mates[-1], second_mates[removed_index]
+    job = MapJob(tmp_path, ["paste", "{1}", "{2}"], (first_mates, second_mates))
+    result = job.run_map(shared_pool, check=False)
+    assert result.returncode == 1 and "the mate files are out of step" in result.stderr
+    assert "reads1" in result.stderr
+    job.assert_no_output_remains()
+
+
+def test_comments_at_the_start_of_each_lane_are_skipped(shared_pool, tmp_path):
+    job = MapJob(tmp_path, ["cat", "{}"], (["# exported\n", *READS],))
+    (tmp_path / "lane2").write_text("".join([";a long comment\n" * 100_000, *READS]))
+    job.input_names[0] += ",lane2"
+    job.run_map(shared_pool)
+    assert job.output_path.read_text() == "".join(READS * 2)

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
+
 namespace flockfork {
 
 // Detects mate files whose lanes are listed in different orders, from the names of the pair at the
@@ -18,5 +20,10 @@ class MateNameCheck {
   // For each input, its names in the pairs whose names differ.
   std::array<std::set<std::string, std::less<>>, 2> unequal_names_;
 };
+
+// Fails if the normalized texts of a task's two inputs are out of step. Mates can have unrelated
+// names, so that needs evidence: a name that the other input has in another pair, or names that
+// are equal in one pair and differ in another by more than a marker.
+absl::Status CheckMatesAreInStep(std::string_view first_text, std::string_view second_text);
 
 }  // namespace flockfork

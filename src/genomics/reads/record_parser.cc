@@ -40,7 +40,19 @@ std::optional<std::string_view> RecordParser::SkipBlankLines() {
   return line;
 }
 
+// After the first record, such a line can be a quality line of a corrupt record. A line with CR can
+// hold the whole file.
+void RecordParser::SkipLeadingComments() {
+  std::optional<std::string_view> line;
+  while ((line = SkipBlankLines()).has_value() &&
+         (line->starts_with('#') || line->starts_with(';')) &&
+         line->find('\r') == std::string_view::npos) {
+    lines_.ConsumeLine();
+  }
+}
+
 absl::StatusOr<bool> RecordParser::FindRecord() {
+  if (is_file_start_ && header_marker_ == '\0') SkipLeadingComments();
   const std::optional<std::string_view> line = SkipBlankLines();
   if (!lines_.GetStatus().ok()) return MakeRecordError("");
   if (!line.has_value()) {
@@ -89,12 +101,12 @@ absl::Status RecordParser::CheckFileEnd() const {
 
 absl::Status RecordParser::CheckFirstHeader() const {
   if (const auto cause = DescribeUnsupportedFormat(header_)) return MakeRecordError(*cause);
+  if (header_.find_first_of("@>#;") == 0 && header_.find('\r') != std::string_view::npos) {
+    return MakeRecordError("lines end with CR alone; convert them to LF or CRLF");
+  }
   if (!header_.starts_with(kFastqMarker) && !header_.starts_with(kFastaMarker)) {
     return MakeRecordError(absl::StrCat(
         "expected FASTQ ('@') or FASTA ('>'), but the file starts with ", QuoteLineStart(header_)));
-  }
-  if (header_.find('\r') != std::string_view::npos) {
-    return MakeRecordError("lines end with CR alone; convert them to LF or CRLF");
   }
   return absl::OkStatus();
 }
@@ -133,9 +145,8 @@ bool RecordParser::ReadNormalizedRecord(std::string* text) {
   return true;
 }
 
-std::string_view RecordParser::GetTemplateName() const {
-  std::string_view name = GetHeader();
-  name = name.substr(0, name.find(' '));
+std::string_view ParseTemplateName(std::string_view header) {
+  std::string_view name = header.substr(0, header.find(' '));
   name = name.substr(0, name.find('\t'));
   const bool has_mate_suffix =
       name.size() >= 2 && name[name.size() - 2] == '/' && absl::ascii_isdigit(name.back());

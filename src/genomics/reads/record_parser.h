@@ -27,6 +27,9 @@ inline absl::Status AddRecordContext(const absl::Status& status, const std::stri
   return AddContext(status, absl::StrFormat("%s: record %d", path, record_index + 1));
 }
 
+// Returns the first word of `header`, without a suffix such as "/1".
+std::string_view ParseTemplateName(std::string_view header);
+
 // Reads and validates FASTQ or FASTA records. Errors name the file and the record, counted from 1.
 // Not thread-safe.
 class RecordParser {
@@ -39,7 +42,8 @@ class RecordParser {
         header_marker_(state.header_marker),
         max_fasta_line_bytes_(state.max_fasta_line_bytes) {}
 
-  // Skips blank lines, and returns whether another record follows.
+  // Skips blank lines and the comments at the start of a file, and returns whether another record
+  // follows.
   absl::StatusOr<bool> FindRecord();
 
   // Consumes the record that FindRecord found. If `text` is not null, appends the record in the
@@ -54,7 +58,7 @@ class RecordParser {
   // These two are valid after FindRecord and ReadNormalizedRecord. The header lacks its marker, and
   // the name a suffix such as "/1".
   std::string_view GetHeader() const { return header_.substr(1); }
-  std::string_view GetTemplateName() const;
+  std::string_view GetTemplateName() const { return ParseTemplateName(GetHeader()); }
 
   // After FindRecord, returns the offset of the record found, or of the end of the text.
   uint64_t GetOffset() const { return lines_.GetOffset(); }
@@ -68,6 +72,7 @@ class RecordParser {
 
  private:
   std::optional<std::string_view> SkipBlankLines();
+  void SkipLeadingComments();
   absl::Status CheckFirstHeader() const;
   absl::Status ReadFastqBody(std::string* text);
   absl::Status ReadQuality(size_t base_count, size_t sequence_line_count, std::string* text);

@@ -44,6 +44,15 @@ TEST(RecordParserTest, NormalizesFasta) {
   EXPECT_EQ(NormalizeFile(">a\r\nAC\r\ngt\r\n\r\n>b\r\n>c\r\nT"), ">a\nAC\ngt\n>b\n>c\nT\n");
 }
 
+TEST(RecordParserTest, SkipsOnlyLeadingComments) {
+  EXPECT_EQ(NormalizeFile("\xef\xbb\xbf# a@b >c\r\n\n;d\n>a\nAC\n"), ">a\nAC\n");
+  EXPECT_EQ(NormalizeFile("#\n@a\nAC\n+\n##\n"), "@a\nAC\n+\n##\n");
+  EXPECT_EQ(NormalizeFile("# no reads"), "");
+  EXPECT_THAT(NormalizeFile("@a\nAC\n+\n##\n##\n"), HasSubstr("record 2: expected a line"));
+  EXPECT_THAT(NormalizeFile("# a\r>a\rAC\r"), HasSubstr("CR alone"));
+  EXPECT_THAT(NormalizeFile("##fileformat=VCF\nchr1\t1\n"), HasSubstr("expected FASTQ"));
+}
+
 TEST(RecordParserTest, KeepsTrailingSpaceOfHeaders) {
   EXPECT_EQ(NormalizeFile("@a x \t\r\nAC \r\n+a x \t\r\nII \r\n \r\n"),
             "@a x \t\nAC\n+a x \t\nII\n");
