@@ -48,3 +48,14 @@ def test_build_without_the_counter_needs_permission(shared_pool, tmp_path):
     assert WARNING in result.stderr and "counter of reads was not found" in result.stderr
     assert job.output_path.read_text() == "".join(MATES[0])
     assert set(job.read_task_record_counts()[:-1]) == {300}
+
+
+@pytest.mark.parametrize("options", [[], ["--allow-split-dependence"]])
+def test_failure_of_bwa_is_not_blamed_on_numbering(shared_pool, tmp_path, index_directory, options):
+    mates = tuple([record.replace("\n", ":umi\n", 1) for record in records] for records in MATES)
+    command = get_aligner_command("bwa", index_directory, is_paired=True)
+    result = MapJob(tmp_path, [*command, "-K30000"], mates).run_map(
+        shared_pool, *options, check=False
+    )
+    assert result.returncode == 1 and "paired reads have different names" in result.stderr
+    assert WARNING not in result.stderr and "--allow-split-dependence" not in result.stderr

@@ -52,6 +52,12 @@ absl::StatusOr<std::optional<ReadNumberer>> ReadNumberer::Create(const CutOption
                                   : absl::AbortedError("the input is too short for a sample");
   if (status.ok()) return numberer;
   if (!absl::IsAborted(status)) return status;
+  if (sample.has_value()) {
+    // The numbering is not the cause of a failure that also occurs without it.
+    std::vector<TaskPayload> payloads = {EncodeTextPayload(sample->first_part)};
+    FF_RETURN_IF_ERROR(AddContext(RunSampleTasks(queue, std::move(payloads)).status(),
+                                  "the program failed on the first reads of the input"));
+  }
   const std::string message = absl::StrCat(
       "each task numbers its reads from 0, so a read with equally good positions can get another "
       "one than in a plain run: ",
