@@ -12,6 +12,7 @@
 #include "base/deadlock_detection.h"
 #include "base/standard_descriptors.h"
 #include "base/url_redaction.h"
+#include "cli/argument_check.h"
 #include "cli/command.h"
 
 namespace flockfork {
@@ -29,6 +30,19 @@ void ParseIntegersAsDecimal(CLI::App& command) {
   }
   for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{}))
     ParseIntegersAsDecimal(*subcommand);
+}
+
+// `reversed_words` must outlive parsing.
+void AddArgumentChecks(CLI::App& command, const std::vector<std::string>& reversed_words) {
+  if (command.get_option_no_throw("PROGRAM") != nullptr) {
+    command.preparse_callback([&command, &reversed_words](size_t remaining_count) {
+      const auto words = std::span(reversed_words).first(remaining_count);
+      CheckProgramCommandLine(command, std::vector(words.rbegin(), words.rend()));
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
+    AddArgumentChecks(*subcommand, reversed_words);
+  }
 }
 
 // Returns the arguments in the order that CLI11 expects, and removes the secrets of the URLs of
@@ -84,6 +98,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   ParseIntegersAsDecimal(app);
 
   const std::vector<std::string> words = TakeArguments({arguments + 1, arguments + argument_count});
+  AddArgumentChecks(app, words);
   try {
     app.parse(std::vector(words));
   } catch (const CLI::ParseError& error) {
