@@ -211,10 +211,9 @@ void AddMapCommand(CLI::App& app) {
           .add_option("--parent", arguments->parent_name,
                       "Fork this resident parent instead of a program; --host then submits the job")
           ->type_name("NAME");
-  const size_t job_option_count = command.get_options().size();
+  arguments->parser_options = command.get_options();
   AddMapProgramOptions(command, arguments->program);
-  const std::vector<CLI::Option*> all_options = command.get_options();
-  for (CLI::Option* option : std::span(all_options).subspan(job_option_count)) {
+  for (CLI::Option* option : arguments->program.parser_options) {
     if (option->get_name() == "--host" || option->get_name() == "--clone-hosts") continue;
     option->required(false)->excludes(parent_option);
   }

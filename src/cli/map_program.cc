@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
+#include "cli/option_settings.h"
 #include "genomics/profiles/profile_file.h"
 #include "map/executable_file.h"
+#include "map/resident/program_identity.h"
 #include "protocol/map/shim_config.h"
 
 namespace flockfork {
@@ -53,9 +56,17 @@ void AddProfileOptions(CLI::App& command, ProfileOptions& options) {
 }  // namespace
 
 void AddMapProgramOptions(CLI::App& command, MapProgram& program) {
+  const size_t earlier_option_count = command.get_options().size();
   AddProfileOptions(command, program.profile_options);
   AddGuestLaunchOptions(command, program.launch_options);
   AddProgramArgument(command, program.command);
+  const std::vector<CLI::Option*> options = command.get_options();
+  std::ranges::copy(std::span(options).subspan(earlier_option_count),
+                    std::back_inserter(program.parser_options));
+}
+
+proto::ProgramIdentity DescribeMapProgram(const MapProgram& program) {
+  return DescribeCommand(program.command, ListOptionSettings(program.parser_options));
 }
 
 absl::Status ExecuteWithShim(const GuestLaunchOptions& options,

@@ -7,6 +7,7 @@
 #include "base/descriptor_limit.h"
 #include "cli/admin_connection.h"
 #include "cli/clone_hosts.h"
+#include "cli/option_settings.h"
 #include "cli/pool_locator.h"
 #include "genomics/lanes/lane_paths.h"
 #include "jobs/queue_controller.h"
@@ -69,7 +70,6 @@ absl::Status CheckArguments(MapArguments& arguments, const HostLocation& host) {
   if (!arguments.parent_name.has_value() && arguments.program.command.empty()) {
     return absl::InvalidArgumentError("PROGRAM is required, after --, unless --parent is given");
   }
-  UseHostNetworkForUrls(host);
   FF_ASSIGN_OR_RETURN(options.credentials, LoadJobCredentials(options));
   const std::string& clone_hosts = arguments.program.launch_options.clone_hosts;
   options.clone_hosts = ResolveCloneHosts(clone_hosts);
@@ -142,11 +142,14 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> CreateDetachedParent(const MapArgu
     return std::make_shared<RemoteParent>(host.admin_socket_path, *arguments.parent_name);
   }
   const MapProgram& program = arguments.program;
+  std::optional<proto::ProgramIdentity> command_identity;
+  if (!arguments.job_key.empty()) command_identity = DescribeMapProgram(program);
   FF_ASSIGN_OR_RETURN(const std::shared_ptr<RemoteParent> parent,
                       StoreProgramImage({.admin_socket_path = host.admin_socket_path,
                                          .command = program.command,
                                          .profile_options = program.profile_options,
-                                         .clone_hosts = program.launch_options.clone_hosts},
+                                         .clone_hosts = program.launch_options.clone_hosts,
+                                         .command_identity = command_identity},
                                         std::bind_front(ExecuteWithShim, program.launch_options),
                                         arguments.options.fork_attributes.queue_timeout_ms * 1ms));
   FF_ASSIGN_OR_RETURN(
@@ -170,6 +173,9 @@ absl::StatusOr<int> SubmitDetachedJob(MapArguments& arguments, const HostLocatio
       arguments.options,       summary,
       arguments.job_arguments, host.admin_socket_path,
       host.guest_socket_path,  [&] { return CreateDetachedParent(arguments, host); }};
+  submission.parent_name = arguments.parent_name;
+  submission.command_identity = DescribeMapProgram(arguments.program);
+  submission.option_settings = ListOptionSettings(arguments.parser_options);
   absl::StatusOr<std::string> job_id = FindJobByKey(submission, arguments.job_key);
   if (!job_id.ok()) arguments.options.report_path.clear();  // It can be the earlier job's.
   FF_RETURN_IF_ERROR(job_id.status());
@@ -178,6 +184,7 @@ absl::StatusOr<int> SubmitDetachedJob(MapArguments& arguments, const HostLocatio
     submission.options = arguments.options;
     FF_ASSIGN_OR_RETURN(const PreparedSubmission prepared, PrepareSubmission(submission));
     job_id = SendSubmission(submission, prepared.call);
+    if (absl::IsAlreadyExists(job_id.status())) arguments.options.report_path.clear();
   }
   if (absl::IsUnavailable(job_id.status())) {
     needs_record = false;
@@ -199,6 +206,7 @@ absl::StatusOr<int> RunMapCommand(MapArguments arguments) {
                       LocateHost(arguments.program.launch_options.host_name));
   FF_RETURN_IF_ERROR(EnterHostFiles(host));
   setenv(guest_protocol::kSocketPathVariable, host.guest_socket_path.c_str(), /*replace=*/1);
+  UseHostNetworkForUrls(host);
   const proto::JobSummary summary = DescribeNewJob(arguments);
   const auto start_record = [&] {
     static auto* const recorder = new JobRecorder(host.admin_socket_path, summary);

@@ -8,7 +8,8 @@ namespace flockfork {
 
 struct MapArguments {
   MapOptions options;
-  std::vector<std::string> job_arguments;  // As in DetachedSubmission.
+  std::vector<std::string> job_arguments;    // As in DetachedSubmission.
+  std::vector<CLI::Option*> parser_options;  // All but those of `program`.
   MapProgram program;
   std::optional<std::string> parent_name;
   bool is_detached = false;

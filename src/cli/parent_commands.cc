@@ -25,7 +25,8 @@ absl::Status RunServeCommand(const ServeArguments& arguments) {
   FF_RETURN_IF_ERROR(EnterHostFiles(host));
   return ServeResidentParent(
       {arguments.name, host.admin_socket_path, program.command, program.profile_options,
-       program.launch_options.clone_hosts, arguments.is_detached, arguments.replaces_parent},
+       program.launch_options.clone_hosts, arguments.is_detached, arguments.replaces_parent,
+       DescribeMapProgram(program)},
       std::bind_front(ExecuteWithShim, program.launch_options));
 }
 

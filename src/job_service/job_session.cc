@@ -50,7 +50,7 @@ class JobSession {
     call_.DiscardUnknownFields();
     if (call_.operation() == JobCall::LIST) {
       return history_.ListJobs(MakeFilter(call_.state_mask()),
-                               std::bind_front(&JobSession::SendReply, this));
+                               std::bind_front(&JobSession::SendSummaries, this));
     }
     const std::optional<uid_t> owner_uid = ParseJobOwner(GetJobId());
     if (!owner_uid.has_value()) return MakeJobNotFoundError(GetJobId());
@@ -85,6 +85,11 @@ class JobSession {
     return SendFrame(caller_.connection_fd, reply);
   }
 
+  absl::Status SendSummaries(proto::JobReply reply) const {
+    for (proto::JobSummary& summary : *reply.mutable_summaries()) summary.clear_request();
+    return SendReply(reply);
+  }
+
   JobFilter MakeFilter(uint32_t state_mask) const {
     const uid_t uid = caller_.peer.uid;
     return {uid == 0 ? std::nullopt : std::optional(uid), caller_.container_id, state_mask};
@@ -92,7 +97,9 @@ class JobSession {
 
   absl::StatusOr<proto::JobRecord> MakeNewRecord() const {
     const proto::JobSummary& given = call_.summary();
-    if (GetJobOwner(GetJobId()) != caller_.peer.uid || given.ByteSizeLong() > kMaxSummaryBytes ||
+    // The request grows with the number of lanes, as the specification does.
+    if (GetJobOwner(GetJobId()) != caller_.peer.uid ||
+        given.ByteSizeLong() - given.request().size() > kMaxSummaryBytes ||
         GetJobId() > GenerateJobId(GetUnixMicroseconds() + ToMicroseconds(kMaxClockOffset), 0)) {
       return absl::InvalidArgumentError("the ID or the summary of the new job is invalid");
     }
@@ -103,6 +110,7 @@ class JobSession {
     summary.set_is_detached(call_.operation() == JobCall::SUBMIT);
     summary.set_container_id(caller_.container_id);
     if (!summary.is_detached()) summary.clear_job_key();
+    if (summary.job_key().empty()) summary.clear_request();
     *record.mutable_demand() = call_.demand();
     return record;
   }

@@ -1,5 +1,7 @@
 #include "job_service/job_submission.h"
 
+#include <absl/strings/str_join.h>
+
 #include "cluster/placement/capacity.h"
 #include "images/image_service.h"
 #include "job_files/job_file_client.h"
@@ -53,6 +55,25 @@ absl::StatusOr<etcd::TxnRequest> PrepareCreation(const HostContext& context,
   return request;
 }
 
+// Takes summaries whose path digests differ.
+std::string DescribePathDifference(const proto::JobSummary& earlier,
+                                   const proto::JobSummary& current) {
+  constexpr size_t kMaxValueBytes = 1024;
+  std::vector<std::string> differences;
+  const auto compare = [&](const char* name, const std::string& earlier_value,
+                           const std::string& current_value) {
+    if (earlier_value == current_value) return;
+    differences.push_back(absl::StrFormat("%s was '%s' and is '%s'", name,
+                                          earlier_value.substr(0, kMaxValueBytes),
+                                          current_value.substr(0, kMaxValueBytes)));
+  };
+  compare("--input", absl::StrJoin(earlier.inputs(), " "), absl::StrJoin(current.inputs(), " "));
+  compare("--output", earlier.output(), current.output());
+  compare("the working directory", earlier.working_directory(), current.working_directory());
+  return differences.empty() ? "the target of a symbolic link or the query of a URL differs"
+                             : absl::StrJoin(differences, "; ");
+}
+
 }  // namespace
 
 absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& caller,
@@ -74,10 +95,11 @@ absl::StatusOr<proto::JobSummary> SubmitJob(JobHost& host, const JobCaller& call
     const std::string& digest = record.summary().path_digest();
     if (earlier.has_value() && !digest.starts_with(earlier->path_digest()) &&
         !earlier->path_digest().starts_with(digest)) {
-      return absl::AlreadyExistsError(absl::StrFormat(
-          "job %s has this --job-key, but other inputs or another output; choose another key, or "
-          "remove that job",
-          earlier->job_id()));
+      return absl::AlreadyExistsError(
+          absl::StrFormat("job %s has this --job-key, but other inputs or another output: %s; "
+                          "choose another key, or "
+                          "remove that job",
+                          earlier->job_id(), DescribePathDifference(*earlier, record.summary())));
     }
     if (earlier.has_value()) return *earlier;
     if (call.image_id().empty()) return MakeJobNotFoundError(record.summary().job_id());

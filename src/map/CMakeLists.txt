@@ -1,6 +1,7 @@
 flockfork_list_sources(command_sources test_sources EXCLUDE shim tracer)
 flockfork_add_library(map SOURCES ${command_sources}
-  LIBRARIES ff_client ff_genomics ff_guest_calls ff_job_output ff_jobs ff_storage)
+  LIBRARIES ff_client ff_genomics ff_guest_calls ff_job_output ff_job_request_proto ff_jobs
+  ff_storage)
 
 file(GLOB_RECURSE shim_sources CONFIGURE_DEPENDS shim/*.cc)
 add_library(flockfork_map MODULE ${shim_sources} executable_file.cc)

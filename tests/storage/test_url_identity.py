@@ -56,6 +56,24 @@ def test_job_key_compares_queries_without_their_signatures(job):
         assert "other inputs" in submit_job(other_url)[1]
 
 
+@pytest.mark.parametrize("scheme", ["s3", "http"])
+def test_job_key_compares_the_etag_of_an_input_that_exists(server, job, scheme):
+    def submit_job():
+        return job.start_map("--detach", f"--job-key={job.directory}").communicate(timeout=120)
+
+    name = job.input_names[0]
+    if scheme == "s3":
+        job.input_values = [name]
+    job_id, _ = submit_job()
+    job.assert_success(job.pool.start_command("wait", job_id.strip()))
+    assert submit_job() == (job_id, "")
+    server.write_object(name, server.read_object(name)[::-1])
+    error = submit_job()[1]
+    assert f"the ETag of the input {scheme}://" in error and "Signature" not in error
+    server.delete_object(name)
+    assert submit_job() == (job_id, "")
+
+
 def test_job_key_matches_a_stored_digest_without_queries(job):
     def submit_job():
         return job.start_map("--detach", f"--job-key={job.directory}").communicate(timeout=120)

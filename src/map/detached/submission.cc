@@ -2,11 +2,11 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
-#include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include "genomics/lanes/lane_paths.h"
 #include "genomics/mergers/merged_files.h"
+#include "map/detached/job_request.h"
 #include "map/detached/path_resolver.h"
 #include "map/job/direct_access.h"
 #include "map/job/file_options.h"
@@ -14,6 +14,7 @@
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
 #include "map/record/store_outage.h"
+#include "map/resident/program_identity.h"
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
 #include "storage/url.h"
@@ -21,13 +22,6 @@
 
 namespace flockfork {
 namespace {
-
-// Returns the first 16 bytes of the SHA-256.
-std::string HashText(const std::string& text) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return {digest.begin(), digest.begin() + digest.size() / 2};
-}
 
 std::string HashNames(const MapOptions& options, std::string (*convert_url)(const std::string&)) {
   const auto normalize_name = [&](const std::string& name) -> std::string {
@@ -205,6 +199,10 @@ absl::StatusOr<PreparedSubmission> PrepareSubmission(const DetachedSubmission& s
   }
   FF_RETURN_IF_ERROR(CheckProgramFitsJob(program, options));
   FF_RETURN_IF_ERROR(AddMergedPaths(options, program, resolver, spec));
+  if (!submission.summary.job_key().empty()) {
+    FF_ASSIGN_OR_RETURN(const proto::JobRequest request, DescribeNewRequest(submission, program));
+    prepared.call.mutable_summary()->set_request(request.SerializeAsString());
+  }
   // Keys can have been renewed while the program has loaded its index.
   if (spec.has_storage_credentials()) {
     spec.set_storage_credentials(options.credentials->GetCredentials().SerializeAsString());
@@ -225,6 +223,9 @@ absl::StatusOr<std::string> SendSubmission(const DetachedSubmission& submission,
   FF_ASSIGN_OR_RETURN(const proto::JobSummary summary, retry.RunCall([&] {
     return JobClient({submission.admin_socket_path}).SubmitJob(call);
   }));
+  if (summary.job_id() != call.summary().job_id()) {
+    FF_RETURN_IF_ERROR(CheckRepeatedRequest(submission, summary));
+  }
   return summary.job_id();
 }
 

@@ -46,19 +46,27 @@ void AddCapturedLinks(const std::vector<fs::path>& paths, proto::ProgramDescript
 
 }  // namespace
 
+std::set<std::string> ListCommandWords(const std::vector<std::string>& command) {
+  std::set<std::string> words(command.begin(), command.end());
+  for (const std::string& argument : command) {
+    words.merge(std::set<std::string>(
+        absl::StrSplit(argument, absl::ByAnyChar(",= \t\n;|&<>()'\""), absl::SkipEmpty())));
+  }
+  std::erase_if(words, [](const std::string& word) {
+    return word.find_first_not_of("/.") == std::string::npos;
+  });
+  return words;
+}
+
 std::vector<fs::path> ListDataPaths(const std::vector<std::string>& command,
                                     const fs::path& working_directory) {
   std::vector<fs::path> paths;
   std::set<fs::path> directories;
   for (const std::string& argument : command) {
-    std::set<std::string> words =
-        absl::StrSplit(argument, absl::ByAnyChar(",= \t\n;|&<>()'\""), absl::SkipEmpty());
-    words.insert(argument);
-    for (const std::string& word : words) {
+    for (const std::string& word : ListCommandWords({argument})) {
       const fs::path path = SimplifyPath(working_directory / word);
       std::error_code error;
-      if (word.find_first_not_of("/.") == std::string::npos || IsSystemPath(path.native()) ||
-          path.native().starts_with("/usr/bin/") ||
+      if (IsSystemPath(path.native()) || path.native().starts_with("/usr/bin/") ||
           (word.find('/') == std::string::npos && !exists(path, error))) {
         continue;
       }

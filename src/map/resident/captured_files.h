@@ -4,12 +4,16 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "proto/map.pb.h"
 
 namespace flockfork {
+
+// Returns each argument of `command`, and its parts as an option or as a shell's script.
+std::set<std::string> ListCommandWords(const std::vector<std::string>& command);
 
 // Returns the existing paths that the words of `command` name or are a prefix of, then their
 // directories, and last `working_directory`.

@@ -45,11 +45,12 @@ absl::Status MakeChangeError(const std::string& path, bool is_missing = false) {
 
 }  // namespace
 
-absl::Status LoadedFiles::StartLog() {
+absl::Status LoadedFiles::StartLog(bool is_for_stored_image) {
   log_fd_.Reset(memfd_create("flockfork-loaded-files", MFD_CLOEXEC));
   if (!log_fd_.IsValid()) return MakeErrnoError("cannot create the log of loaded files");
   const std::string log_path = absl::StrCat("/proc/", getpid(), "/fd/", log_fd_.Get());
   setenv(kFileLogVariable, log_path.c_str(), /*replace=*/1);
+  if (is_for_stored_image) setenv(kStoredImageVariable, "1", /*replace=*/1);
   ExportPath(log_path, kFileLogFd);
   return absl::OkStatus();
 }
@@ -100,6 +101,7 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
     }
   }
   for (const auto& [path, read] : first_reads) AddFile(path, read.first, read.second);
+  is_written_ = std::bind_front(&OwnChanges::AffectsPath, std::move(later_changes));
   FF_RETURN_IF_ERROR(AddMappedFiles());
   if (parent_mount_id == own_mount_id) return absl::OkStatus();
   std::map<uint64_t, std::string> mount_roots = ReadMountRoots();
@@ -144,6 +146,20 @@ std::string LoadedFiles::DescribeFiles() const {
                     "\n");
   }
   return text;
+}
+
+std::vector<LoadedFiles::ReadFile> LoadedFiles::ListReadFiles() const {
+  std::vector<ReadFile> read_files;
+  for (const auto& [path, file] : files_) {
+    struct stat status {};
+    if (file.is_temporary || IsWrittenByProgram(path) ||
+        stat(LocateFile(path, file.is_in_container).c_str(), &status) != 0) {
+      continue;
+    }
+    read_files.push_back(
+        {path, file.version.size_bytes, ToNanoseconds(status.st_mtim), file.is_in_container});
+  }
+  return read_files;
 }
 
 std::string LoadedFiles::LocateFile(const std::string& path, bool is_in_container) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/unique_fd.h"
@@ -13,8 +15,15 @@ namespace flockfork {
 // The files that any process of a resident parent's command has read before the fork point.
 class LoadedFiles {
  public:
+  struct ReadFile {
+    std::string path;
+    uint64_t size_bytes = 0;
+    int64_t modification_time_ns = 0;
+    bool is_in_container = false;
+  };
+
   // Creates the log and exports its path to future children. The process must have one thread.
-  absl::Status StartLog();
+  absl::Status StartLog(bool is_for_stored_image);
 
   // Call it once, when process `parent_pid` has reached its fork point.
   absl::Status FinishLog(pid_t parent_pid);
@@ -26,6 +35,10 @@ class LoadedFiles {
   // Returns the paths, sizes and modification times of the files, which are equal on a host with
   // the same packages and exact copies of the others.
   std::string DescribeFiles() const;
+
+  // These two are valid after FinishLog. The list omits the files that the program has written.
+  std::vector<ReadFile> ListReadFiles() const;
+  bool IsWrittenByProgram(const std::string& path) const { return is_written_(path); }
 
  private:
   struct LoadedFile {
@@ -44,6 +57,7 @@ class LoadedFiles {
 
   pid_t parent_pid_ = 0;
   UniqueFd log_fd_;
+  std::function<bool(const std::string&)> is_written_;
   std::map<std::string, LoadedFile> files_;
   std::map<std::string, WriteAheadLog> write_ahead_logs_;
   // The results of LocateFile for the paths whose symbolic links the program has resolved itself.

@@ -13,6 +13,7 @@
 #include "map/record/store_outage.h"
 #include "map/resident/captured_files.h"
 #include "map/resident/loaded_files.h"
+#include "map/resident/program_identity.h"
 #include "map/stop_signals.h"
 #include "output/cleanup_process.h"
 #include "output/stale_logs.h"
@@ -36,9 +37,15 @@ std::string FormatCommand(const ResidentParentOptions& options) {
   return absl::StrJoin(options.command, " ");
 }
 
-absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(SuspendedProgram& suspended) {
+absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(
+    const ResidentParentOptions& options, SuspendedProgram& suspended, LoadedFiles& loaded_files) {
   FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, suspended.WaitForForkPoint());
   program.set_is_resident(true);
+  if (std::optional<proto::ProgramIdentity> identity = options.command_identity) {
+    FF_RETURN_IF_ERROR(loaded_files.FinishLog(suspended.GetParentPid()));
+    AddLoadedFiles(options.command, program, loaded_files, *identity);
+    program.set_identity(identity->SerializeAsString());
+  }
   if (constexpr size_t kMaxBytes = kMaxParentResponseBytes - 64;
       program.ByteSizeLong() > kMaxBytes) {
     return absl::OutOfRangeError(
@@ -52,7 +59,6 @@ absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(SuspendedProgr
 absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_id,
                           SuspendedProgram& suspended, proto::ProgramDescription program,
                           StoredParent& stored, const std::stop_token& stop_token) {
-  constexpr size_t kMaxCommandBytes = 2048;  // The janitor reads each record every few seconds.
   program.set_capture_time_ns(absl::GetCurrentTimeNanos());
   program.set_capture_boot_id(GetBootId());
   const auto data_paths = ListDataPaths(options.command, program.working_directory());
@@ -64,7 +70,7 @@ absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_
     }
   }
   FF_ASSIGN_OR_RETURN(*store.mutable_capture_id(), suspended.CaptureProgram());
-  store.set_command(FormatCommand(options).substr(0, kMaxCommandBytes));
+  store.set_command(FormatRecordedCommand(options.command));
   store.set_parent_id(parent_id);
   store.set_replaces_parent(options.replaces_parent);
   store.set_default_clone_hosts(options.clone_hosts);
@@ -83,7 +89,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
   absl::Status ServeJobs(const CommandExecutor& execute) {
     FF_ASSIGN_OR_RETURN(const bool holds_name, ClaimName());
-    if (!options_.is_detached) FF_RETURN_IF_ERROR(loaded_files_.StartLog());
+    FF_RETURN_IF_ERROR(loaded_files_.StartLog(/*is_for_stored_image=*/options_.is_detached));
     BlockStopSignals();
     FF_RETURN_IF_ERROR(program_->StartProgram(execute));
     std::thread([parent = shared_from_this()] {
@@ -141,7 +147,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
   absl::Status DetachProgram(const std::stop_token& stop_token) {
     StoredParent stored(options_.admin_socket_path);
-    FF_ASSIGN_OR_RETURN(const auto description, DescribeResidentProgram(*program_));
+    FF_ASSIGN_OR_RETURN(const auto description,
+                        DescribeResidentProgram(options_, *program_, loaded_files_));
     FF_RETURN_IF_ERROR(StoreProgram(options_, listener_.GetParentId(), *program_, description,
                                     stored, stop_token));
     is_stored_ = true;
@@ -149,8 +156,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
   }
 
   absl::Status LoadProgram() {
-    FF_ASSIGN_OR_RETURN(proto::ProgramDescription program, DescribeResidentProgram(*program_));
-    FF_RETURN_IF_ERROR(loaded_files_.FinishLog(program_->GetParentPid()));
+    FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
+                        DescribeResidentProgram(options_, *program_, loaded_files_));
     // After any other error, such as a restart of the daemon, the first job captures the program.
     if (absl::Status status = program_->CaptureProgram().status(); absl::IsUnimplemented(status)) {
       return status;
@@ -209,6 +216,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
 
 absl::Status ServeResidentParent(const ResidentParentOptions& options,
                                  const CommandExecutor& execute) {
+  FF_CHECK(options.command_identity.has_value());
   FF_ASSIGN_OR_RETURN(ExpandedCommand command,
                       ExpandResidentCommand(options.command, options.profile_options));
   if (options.is_detached) RemoveCredentialVariables();
@@ -224,9 +232,14 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
       std::make_shared<SuspendedProgram>(std::move(command), options.profile_options,
                                          /*may_collect_files=*/true);
   RemoveCredentialVariables();
+  LoadedFiles loaded_files;
+  if (options.command_identity.has_value()) {
+    FF_RETURN_IF_ERROR(loaded_files.StartLog(/*is_for_stored_image=*/true));
+  }
   FF_RETURN_IF_ERROR(program->StartProgram(execute));
   auto parent = std::make_shared<RemoteParent>(options.admin_socket_path, options.name);
-  const absl::StatusOr<proto::ProgramDescription> description = DescribeResidentProgram(*program);
+  const absl::StatusOr<proto::ProgramDescription> description =
+      DescribeResidentProgram(options, *program, loaded_files);
   const auto store_program = [&] {
     return StoreProgram(options, /*parent_id=*/0, *program, *description, parent->GetStoredParent(),
                         /*stop_token=*/{});

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "genomics/profiles/profile_evaluation.h"
 #include "map/parent/program_process.h"
 #include "map/resident/remote_parent.h"
+#include "proto/job_request.pb.h"
 
 namespace flockfork {
 
@@ -17,6 +19,8 @@ struct ResidentParentOptions {
   std::string clone_hosts;  // The default of a detached parent's jobs, as for `execute`.
   bool is_detached = false;
   bool replaces_parent = false;
+  // The result of DescribeCommand. With it, the parent's description has the program's identity.
+  std::optional<proto::ProgramIdentity> command_identity;
 };
 
 // Runs `flockfork serve` until a signal stops it, its program or its name is lost, or a detached

@@ -1,6 +1,5 @@
 #include "map/resident/stored_parent.h"
 
-#include "base/url_redaction.h"
 #include "guest/fork_arguments.h"
 
 namespace flockfork {
@@ -24,7 +23,6 @@ absl::Status StoredParent::StoreImage(const std::string& name, const proto::Imag
   proto::ImageCall call;
   call.set_name(name);
   *call.mutable_store() = store;
-  call.mutable_store()->set_command(RedactUrl(store.command()));
   return CallAndKeepPin(call, TimePoint::max(), description, stop_token).status();
 }
 

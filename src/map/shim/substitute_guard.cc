@@ -66,7 +66,7 @@ absl::Status CheckDerivedPath(const ShimConfig& config, const char* path, bool i
 absl::Status CheckDerivedName(const ShimConfig& config, int directory_fd, const char* path,
                               std::span<const std::string> log_patterns) {
   // The script of a resident parent runs once for all samples.
-  if (HasResidentLog()) return absl::OkStatus();
+  if (HasResidentLog() && std::getenv(kStoredImageVariable) == nullptr) return absl::OkStatus();
   const PrivateHeapScope private_heap;
   const std::filesystem::path absolute_path = GetAbsolutePath(directory_fd, path);
   std::error_code error;

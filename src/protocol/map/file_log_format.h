@@ -18,6 +18,8 @@ namespace flockfork {
 
 // The path of a resident parent's log.
 inline constexpr char kFileLogVariable[] = "FLOCKFORK_MAP_FILE_LOG";
+// Is set if that parent is stored and ended at its fork point.
+inline constexpr char kStoredImageVariable[] = "FLOCKFORK_MAP_FILE_LOG_OF_IMAGE";
 // The name of the memfd that is a task's log.
 inline constexpr char kTaskFileLogName[] = "flockfork-task-files";
 
