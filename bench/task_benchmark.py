@@ -24,6 +24,11 @@ FAULT_COMMANDS = {
     "slow-link": ("link host1 --link-mbit 2", "link host1 --link-mbit 0"),
     "kill": ("fault host1 kill", "fault host1 restart"),
 }
+# For each workload, the chunksize that multiprocessing runs with besides its default.
+PYTHON_CHUNK_SIZES = {
+    "equal-items": 1, "zipf-sorted": 1, "zipf-shuffled": 1, "large-results": 1,
+    "tiny-items": 2000, "cheap-items": 20_000,
+}
 
 
 def format_job_command(pool: BenchmarkPool, **settings: int) -> list[object]:
@@ -76,12 +81,11 @@ def measure_faults(pool: BenchmarkPool, clone_count: int) -> Iterator[JsonObject
 def measure_python_map(pool: BenchmarkPool, clone_count: int) -> Iterator[JsonObject]:
     pool.environment["PYTHONPATH"] = str(pool.binary_directory.parent / "lib/python3/dist-packages")
     command = ["run", "--", sys.executable, BENCH_DIRECTORY / "guests" / "python_map_guest.py"]
-    for workload in ("zipf-sorted", "zipf-shuffled", "large-results", "cheap-items"):
+    for workload, chunk_size in PYTHON_CHUNK_SIZES.items():
         figures: JsonObject = {"workload": workload}
-        for engine in ("flockfork", "multiprocessing", "multiprocessing-1"):
-            if (workload, engine) != ("cheap-items", "multiprocessing-1"):
-                seconds = float(pool.run_command(*command, engine, workload, clone_count))
-                figures[f"{engine}_seconds"] = round(seconds, 2)
+        for engine in ("flockfork", "multiprocessing", f"multiprocessing-{chunk_size}"):
+            seconds = float(pool.run_command(*command, engine, workload, clone_count))
+            figures[f"{engine}_seconds"] = round(seconds, 2)
         yield figures
 
 

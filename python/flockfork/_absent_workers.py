@@ -19,6 +19,10 @@ _post_semaphore = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(("sem_post", c
 _protect_memory = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
     ("mprotect", ctypes.CDLL(None))
 )
+_map_memory = ctypes.CFUNCTYPE(
+    ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long
+)(("mmap", ctypes.CDLL(None)))
+_MAP_FIXED = 0x10
 
 
 def list_semaphores() -> list[range]:
@@ -135,6 +139,16 @@ def _get_tqdm_lock() -> Any:
     """It guards standard error, of which each clone has its own."""
     tqdm_locks = getattr(sys.modules.get("tqdm.std"), "TqdmDefaultWriteLock", None)
     return getattr(tqdm_locks, "mp_lock", None)
+
+
+def copy_tqdm_lock() -> None:
+    """In a process of a clone, which must not wait for a sibling that has crashed."""
+    if (lock := _get_tqdm_lock()) is not None:
+        address = lock._semlock.handle
+        contents = ctypes.string_at(address, mmap.PAGESIZE)
+        flags = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _MAP_FIXED
+        _map_memory(address, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
+        ctypes.memmove(address, contents, mmap.PAGESIZE)
 
 
 def _protect_semaphores(semaphores: list[range]) -> None:

@@ -111,7 +111,9 @@ _SIGNATURES: dict[str, tuple[type | None, ...]] = {
     "ff_open_task_queue": (
         c_int, POINTER(TaskQueueOptions), POINTER(TaskQueueAddress), POINTER(c_void_p)
     ),
-    "ff_find_private_file": (c_ssize_t, c_void_p, c_void_p, c_size_t),
+    "ff_become_task_child": (c_int, c_void_p, c_uint32),
+    "ff_end_task_child": (c_int, c_void_p, c_int, c_int, c_char_p, c_int),
+    "ff_find_file_after_task": (c_ssize_t, c_void_p, c_uint64, c_void_p, c_size_t),
     "ff_get_wait_reason": (c_ssize_t, c_void_p, c_void_p, c_size_t),
     "ff_submit_task": (c_int64, c_void_p, c_void_p, c_size_t, c_int),
     "ff_close_tasks": (c_int, c_void_p),

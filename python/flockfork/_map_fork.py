@@ -3,6 +3,7 @@
 import ctypes
 import logging
 import math
+import os
 import posix
 import time
 import warnings
@@ -15,6 +16,7 @@ from ._fork_hooks import Hook
 from ._library import FF_FORK_CALLING_THREAD, FF_FORK_DETACH_DESCRIPTORS, FF_FORK_ELASTIC
 from ._library import FF_FORK_FILE_TIME, ForkAttributes, ForkFunction, TaskQueueAddress
 from ._library import check_range, convert_to_uint32
+from ._process_limit import MAX_PROCESS_COUNT, ProcessRequest
 from .cluster import Cluster, create_fork_options, fork_with_attributes
 
 _FIRST_REPORT_DELAY_SECONDS = 1.0
@@ -35,6 +37,7 @@ class ForkRequest:
     core_count: int
     memory_mib: int
     clone_hosts: str
+    processes_per_clone: int | None
     scratch_views: list[memoryview]
     flags: int = 0
     file_time_ns: int = 0
@@ -45,6 +48,23 @@ class ForkRequest:
         if self.queue_timeout is not None and self.queue_timeout < 0:
             raise ValueError(f"queue_timeout={self.queue_timeout} must not be negative")
         check_range("memory_mib", self.memory_mib, _MAX_MEMORY_MIB)
+        if self.processes_per_clone not in (None, *range(1, MAX_PROCESS_COUNT + 1)):
+            raise ValueError(
+                f"processes_per_clone={self.processes_per_clone} must be 1 to {MAX_PROCESS_COUNT}"
+            )
+
+    def create_process_request(self, item_count: int, clone_count: int) -> ProcessRequest:
+        return ProcessRequest(self._get_fixed_count(), self.core_count, item_count, clone_count)
+
+    def estimate_process_count(self) -> int:
+        """For one clone. Assumes that its host has as many cores as this one."""
+        return self._get_fixed_count() or self.core_count or len(os.sched_getaffinity(0))
+
+    def _get_fixed_count(self) -> int | None:
+        if self.processes_per_clone is not None:
+            return int(self.processes_per_clone)
+        # Such a statement of memory cannot have allowed for the host's number of cores.
+        return 1 if self.memory_mib > 0 and self.core_count == 0 else None
 
     def fork_clones(
         self,
@@ -81,7 +101,9 @@ class ForkRequest:
             seconds = min(self.queue_timeout, _MAX_QUEUE_TIMEOUT_SECONDS)
             attributes.queue_timeout_ms = math.ceil(seconds * 1000) or 1
         options = create_fork_options(clone_count, min_clone_count, self.max_attempts, self.timeout)
-        return fork_with_attributes(options, attributes, self.scratch_views, prepare_clone)
+        return fork_with_attributes(
+            options, attributes, self.scratch_views, prepare_clone, runs_hooks=False
+        )
 
 
 class WaitReporter:

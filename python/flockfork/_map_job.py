@@ -8,6 +8,7 @@ import itertools
 import linecache
 import logging
 import math
+import re
 import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
@@ -30,6 +31,7 @@ from .errors import FlockforkError, create_error
 _Batches = Generator[list[Any], None, None]
 
 _TASKS_PER_CLONE = 128
+_TASKS_PER_PROCESS = 32
 # Below the limit at which ff_submit_task blocks.
 _MAX_OUTSTANDING_TASK_COUNT = 32768
 _RECOVERY_TIMEOUT_SECONDS = 15.0
@@ -171,10 +173,12 @@ class MapJob:
         )
         if self._cluster.is_clone:
             try:
-                self._worker.execute_tasks(self._cluster)
+                request = self._request.create_process_request(
+                    len(self._remaining_indices), self._get_clone_count()
+                )
+                self._worker.run_processes(self._cluster, request)
             except BaseException as error:
                 exit_clone(error, completes_files=False)
-            exit_clone(None, completes_files=False)  # map() may have returned.
 
     def _prepare_clone(self) -> None:
         self._worker.prepare_clone()
@@ -211,7 +215,8 @@ class MapJob:
         return f"fork {self._cluster.fork_id} is queued, {buffer.value.decode(errors='replace')}"
 
     def _exchange_tasks(self, queue: TaskQueue, reporter: WaitReporter) -> _Batches:
-        tasks = list(_divide_items(self._remaining_indices, self._get_clone_count()))
+        process_count = self._request.estimate_process_count()
+        tasks = list(_divide_items(self._remaining_indices, self._get_clone_count(), process_count))
 
         def submit_tasks(begin: int, end: int) -> None:
             for indices in tasks[begin:end]:
@@ -239,14 +244,16 @@ class MapJob:
                 return
 
 
-def _divide_items(indices: range, clone_count: int) -> Iterator[range]:
+def _divide_items(indices: range, clone_count: int, processes_per_clone: int) -> Iterator[range]:
     """Yields the indices of each task. Tasks are smallest at both ends of the list, where sorted
     input has its most expensive items."""
     item_count = len(indices)
-    max_size = item_count // (_TASKS_PER_CLONE * clone_count)
+    tasks_per_clone = max(_TASKS_PER_CLONE, _TASKS_PER_PROCESS * processes_per_clone)
+    max_size = item_count // (tasks_per_clone * clone_count)
+    divisor = max(8, 2 * processes_per_clone) * clone_count
     begin = 0
     while begin < item_count:
-        size = max(1, min(max_size, min(begin, item_count - begin) // (16 * clone_count)))
+        size = max(1, min(max_size, min(begin, item_count - begin) // divisor))
         yield indices[begin : begin + size]
         begin += size
 
@@ -260,7 +267,10 @@ def _receive_output(queue: TaskQueue, tasks: list[range]) -> Any:
             raise
         indices = tasks[queue.last_task_id]
         name = f"item {indices[0]}" if len(indices) == 1 else f"items {indices[0]} to {indices[-1]}"
-        message = f"{name} failed: {error.strerror}"
+        reason = str(error.strerror)
+        if crash := re.search(r"(item \d+|the initializer) (has crashed .*)", reason):
+            name, reason = crash[1], f"it {crash[2]}"
+        message = f"{name} failed: {reason}"
         if "SIGSEGV" in message or "Segmentation" in message:
             message += "; one cause is a write to shared memory, which is read-only in a clone"
         if "signal 6" in message and "polars" in sys.modules:

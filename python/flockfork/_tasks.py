@@ -3,7 +3,7 @@
 import contextlib
 import ctypes
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -55,13 +55,14 @@ class TaskQueue(contextlib.AbstractContextManager["TaskQueue"]):
         return pickle.loads(view_memory(self._task.data, self._task.size))
 
 
-def claim_tasks(handle: ctypes.c_void_p) -> Iterator[tuple[int, bytes]]:
-    """Yields the ID and the input of each task that this clone gets."""
+def claim_task(handle: ctypes.c_void_p, on_wait: Callable[[], None]) -> tuple[int, bytes] | None:
+    """Returns the ID and the input of a task, or None once the queue has ended."""
     task = Task()
-    while wait_interruptibly(partial(library.ff_claim_task, handle, task)):
-        data = ctypes.string_at(task.data, task.size)
-        _free_memory(task.data)
-        yield task.id, data
+    if not wait_interruptibly(partial(library.ff_claim_task, handle, task), on_wait=on_wait):
+        return None
+    data = ctypes.string_at(task.data, task.size)
+    _free_memory(task.data)
+    return task.id, data
 
 
 def complete_task(handle: ctypes.c_void_p, task_id: int, output: bytes) -> None:

@@ -297,9 +297,10 @@ def fork_with_attributes(
     options: ForkOptions,
     attributes: ForkAttributes,
     scratch_views: list[memoryview],
-    prepare_clone: Hook = lambda: None,
+    prepare_clone: Hook,
+    runs_hooks: bool = True,
 ) -> Cluster:
-    """Each clone calls `prepare_clone` before the program's hooks."""
+    """Each clone calls `prepare_clone`, and then with `runs_hooks` the program's hooks."""
     prefetch_interpreter()
     parent_pid = os.getpid()
     exclude_parent_files = record_parent_files()
@@ -321,7 +322,7 @@ def fork_with_attributes(
         cluster = Cluster(handle, member_id, clone_count)
         if cluster.is_clone:
             exclude_parent_files()
-            _run_clone_hooks(cluster, prepare_clone, parent_pid)
+            _initialize_clone(cluster, prepare_clone, runs_hooks, parent_pid)
         return cluster
     except BaseException:
         # A signal that arrives before the capture raises in the parent and in every clone.
@@ -351,23 +352,34 @@ def _close_handle(handle: ctypes.c_void_p) -> None:
 
 
 def register_clone_hook(hook: Callable[[int], object]) -> None:
-    """Makes each clone of every later fork call `hook(clone_id)` before fork() returns."""
+    """Makes each clone of every later fork call `hook(clone_id)` before fork() returns.
+
+    Each process of a clone of map() calls it, with clone_id + 1024 * the index of that process.
+    """
     if not _clone_hooks:
         # A hook without effect, which lifts the library's refusals for random generators.
         check_result(library.ff_register_clone_hook(ctypes.CDLL(None).getpid, None))
     _clone_hooks.append(hook)
 
 
-def _run_clone_hooks(cluster: Cluster, prepare_clone: Hook, parent_pid: int) -> None:
+def run_clone_hooks(clone_id: int) -> None:
+    for hook in _clone_hooks:
+        hook(clone_id)
+
+
+def _initialize_clone(
+    cluster: Cluster, prepare_clone: Hook, runs_hooks: bool, parent_pid: int
+) -> None:
     try:
         prepare_clone()
+        if not runs_hooks:
+            return
         if os.getpid() == parent_pid:
             reseed_generators()
             guard_process_id_files(cluster.fork_id, cluster.member_id)
         else:
             run_fork_hooks()
-        for hook in _clone_hooks:
-            hook(cluster.member_id)
+        run_clone_hooks(cluster.member_id)
     except BaseException as error:  # It must not reach the parent's exception handlers.
         exit_clone(error, completes_files=False)
 

@@ -29,6 +29,7 @@ def map_items(
     core_count: int = 0,
     memory_mib: int = 0,
     clone_hosts: str = "",
+    processes_per_clone: int | None = None,
 ) -> list[Value]:
     """Returns [function(item) for item in items], computed on at most `clone_count` clones.
 
@@ -37,13 +38,17 @@ def map_items(
     with the exception of the first such item. Each process calls `initializer(*initargs)` once,
     before its first item. If that raises, so does this call.
 
+    Each clone keeps `core_count` cores busy, by default all of its host's, with one process for
+    each running item. `processes_per_clone` sets a fixed number of processes instead. That number
+    is 1 with `memory_mib` and no `core_count`.
+
     The job waits up to `queue_timeout` seconds for `min_clone_count` hosts, by default without
     limit and for one, and grows to `clone_count`. With `timeout` and no `queue_timeout`, it starts
     as fork() does and does not grow. Each host sets `core_count` and `memory_mib` aside for it.
     """
     request = ForkRequest(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
-        clone_hosts, take_scratch_views(),
+        clone_hosts, processes_per_clone, take_scratch_views(),
     )
     initialize = _bind_initializer(initializer, initargs)
     values: list[Value] = []
@@ -71,11 +76,12 @@ def imap_items(
     core_count: int = 0,
     memory_mib: int = 0,
     clone_hosts: str = "",
+    processes_per_clone: int | None = None,
 ) -> Generator[Value, None, None]:
     """Like map(), but yields the values while the job runs. Closing the generator ends the job."""
     request = ForkRequest(
         clone_count, min_clone_count, max_attempts, timeout, queue_timeout, core_count, memory_mib,
-        clone_hosts, take_scratch_views(),
+        clone_hosts, processes_per_clone, take_scratch_views(),
     )
     initialize = _bind_initializer(initializer, initargs)
 

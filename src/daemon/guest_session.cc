@@ -15,6 +15,7 @@
 #include "daemon/task_queue_calls.h"
 #include "daemon/task_session.h"
 #include "store/queue_store.h"
+#include "tasks/task_children.h"
 
 namespace flockfork {
 namespace {
@@ -199,7 +200,7 @@ class GuestSession {
   }
 
   absl::Status ServePrefetch() {
-    if (const auto attempt = FindCallerAttempt()) {
+    if (const auto attempt = table_.FindEnclosingAttempt(guest_)) {
       attempt->GetProcess().GetMemory().Prefetch(
           {request_.offset, std::min(request_.capacity, UINT64_MAX - request_.offset)});
     }
@@ -247,14 +248,18 @@ class GuestSession {
   // Keeps this thread after the reply, until the guest closes the session.
   absl::Status ServeTaskSession() {
     std::weak_ptr<TaskQueue> queue;
+    const bool is_child = request_.capacity == task_protocol::kChildSession;
     if (request_.offset != 0) {
       FF_ASSIGN_OR_RETURN(queue, tasks_.FindStandaloneQueue(request_.offset, guest_));
-    } else if (auto attempt = FindCallerAttempt();
+    } else if (auto attempt = is_child ? table_.FindEnclosingAttempt(guest_) : FindCallerAttempt();
                attempt && attempt->GetMember()->GetIdentity().fork_id == request_.fork_id) {
       const auto verify_clone = MakeVerifier(attempt);
+      const std::weak_ptr weak_attempt = attempt;
+      FF_ASSIGN_OR_RETURN(const pid_t child_id, is_child ? AddTaskChild(*attempt, guest_) : 0);
       FF_ASSIGN_OR_RETURN(const auto worker, tasks_.GetWorker(std::exchange(attempt, nullptr)));
       if (connection_.SendReply().ok())
-        ServeCloneSession(connection_, *worker, verify_clone, FindCallerCgroup());
+        ServeCloneSession(connection_, *worker, verify_clone, FindCallerCgroup(), weak_attempt,
+                          child_id);
       return absl::OkStatus();
     } else {
       FF_RETURN_IF_ERROR(FindCaller().status());

@@ -2,7 +2,9 @@
 
 #include "base/socket_io.h"
 #include "base/status.h"
+#include "cluster/files/written_files.h"
 #include "cluster/guest_error.h"
+#include "tasks/task_children.h"
 #include "tasks/task_queue.h"
 #include "tasks/task_worker.h"
 
@@ -178,11 +180,14 @@ class ConsumerSession : public TaskSession {
 class CloneSession : public TaskSession {
  public:
   CloneSession(GuestConnection& connection, TaskWorker& worker,
-               std::function<absl::Status()> verify_clone, std::weak_ptr<CloneCgroup> cgroup)
+               std::function<absl::Status()> verify_clone, std::weak_ptr<CloneCgroup> cgroup,
+               std::weak_ptr<CloneAttempt> attempt, pid_t child_id)
       : TaskSession(connection),
         worker_(worker),
         verify_clone_(std::move(verify_clone)),
-        cpu_charge_(std::move(cgroup)) {}
+        cpu_charge_(std::move(cgroup)),
+        attempt_(std::move(attempt)),
+        child_id_(child_id) {}
 
  private:
   absl::Status ServeCall(const Call& call, const WaitLimit& limit) override {
@@ -190,6 +195,8 @@ class CloneSession : public TaskSession {
     if (call.operation == Operation::kClaimTask) return ServeClaimTask(limit);
     if (call.operation == Operation::kCompleteTask) return ServeCompleteTask(call);
     if (call.operation == Operation::kFailTask) return ServeFailTask(call);
+    if (call.operation == Operation::kEndChild) return ServeEndChild(call);
+    if (call.operation == Operation::kFindFileAfterTask) return ServeFindFile(call);
     if (call.operation != Operation::kWaitTaskRedundant) return RejectCall();
     const absl::StatusOr<bool> is_redundant = worker_.WaitUntilRedundant(call.task_id, limit);
     if (!is_redundant.ok()) return SendStatus(is_redundant.status());
@@ -197,7 +204,8 @@ class CloneSession : public TaskSession {
   }
 
   absl::Status ServeClaimTask(const WaitLimit& limit) {
-    const absl::StatusOr<std::optional<TaskWorker::Task>> claim = worker_.ClaimTask(limit);
+    const absl::StatusOr<std::optional<TaskWorker::Task>> claim =
+        worker_.ClaimTask(limit, child_id_);
     if (!claim.ok()) {
       cpu_charge_.ThrottleThread(/*is_polling=*/true);  // Each claim costs a frame of its own.
       return SendStatus(claim.status());
@@ -230,9 +238,35 @@ class CloneSession : public TaskSession {
     return SendStatus(worker_.FailTask(call.task_id, static_cast<RunFailure>(call.code), reason));
   }
 
+  absl::Status ServeEndChild(const Call& call) {
+    task_protocol::ChildExit exit;
+    if (call.size_bytes < sizeof exit || call.size_bytes > guest_protocol::kMaxErrorTextBytes) {
+      return RejectCall();
+    }
+    std::string subject(call.size_bytes - sizeof exit, '\0');
+    FF_RETURN_IF_ERROR(ReceiveBytes(&exit, sizeof exit));
+    FF_RETURN_IF_ERROR(ReceiveBytes(subject.data(), subject.size()));
+    const std::shared_ptr<CloneAttempt> attempt = attempt_.lock();
+    if (attempt == nullptr || child_id_ != 0 || exit.pid <= 0) return RejectCall();
+    FF_RETURN_IF_ERROR(verify_clone_());
+    const auto outcome = EndTaskChild(*attempt, worker_, exit, subject, call.code != 0);
+    return SendReply({.value = static_cast<int64_t>(outcome)});
+  }
+
+  absl::Status ServeFindFile(const Call& call) {
+    const std::string path = worker_.FindFileAfterTask(call.task_id, [this] {
+      const std::shared_ptr<CloneAttempt> attempt = attempt_.lock();
+      if (attempt == nullptr) return std::string();
+      return FindWrittenFile(attempt->GetProcess().GetView().layers).substr(0, PATH_MAX);
+    });
+    return SendReply({.payload_bytes = static_cast<uint32_t>(path.size())}, path);
+  }
+
   TaskWorker& worker_;
   const std::function<absl::Status()> verify_clone_;
   CallCpuCharge cpu_charge_;
+  const std::weak_ptr<CloneAttempt> attempt_;
+  const pid_t child_id_;
 };
 
 }  // namespace
@@ -243,8 +277,11 @@ void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> 
 
 void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
                        std::function<absl::Status()> verify_clone,
-                       std::weak_ptr<CloneCgroup> cgroup) {
-  CloneSession(connection, worker, std::move(verify_clone), std::move(cgroup)).ServeCalls();
+                       std::weak_ptr<CloneCgroup> cgroup, std::weak_ptr<CloneAttempt> attempt,
+                       pid_t child_id) {
+  CloneSession(connection, worker, std::move(verify_clone), std::move(cgroup), std::move(attempt),
+               child_id)
+      .ServeCalls();
 }
 
 }  // namespace flockfork

@@ -9,15 +9,18 @@
 
 namespace flockfork {
 
+class CloneAttempt;
 class TaskQueue;
 class TaskWorker;
 
 // Each serves calls on the calling thread, until the guest closes `connection` or violates the
 // protocol.
 void ServeConsumerSession(GuestConnection& connection, std::weak_ptr<TaskQueue> queue);
-// The outcome of a task counts only if `verify_clone` succeeds after it has arrived.
+// The outcome of a task counts only if `verify_clone` succeeds after it has arrived. `child_id`
+// names a task child, or is 0 for the clone itself.
 void ServeCloneSession(GuestConnection& connection, TaskWorker& worker,
                        std::function<absl::Status()> verify_clone,
-                       std::weak_ptr<CloneCgroup> cgroup);
+                       std::weak_ptr<CloneCgroup> cgroup, std::weak_ptr<CloneAttempt> attempt,
+                       pid_t child_id);
 
 }  // namespace flockfork

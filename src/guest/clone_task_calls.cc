@@ -134,6 +134,38 @@ int ff_wait_task_redundant(ff_cluster* cluster, uint64_t task_id, int timeout_ms
   return error != 0 ? error : static_cast<int>(call.GetConnection().GetReply().value);
 }
 
+int ff_end_task_child(ff_cluster* cluster, int pid, int wait_status, const char* subject,
+                      int can_reduce_children) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+  struct {
+    task_protocol::ChildExit exit;
+    char subject[64];
+  } payload{{pid, wait_status}, {}};
+  const size_t subject_bytes = strnlen(subject, sizeof payload.subject);
+  std::memcpy(payload.subject, subject, subject_bytes);
+  CloneCall call(*cluster);
+  const int error = call.Execute({.operation = Operation::kEndChild,
+                                  .code = static_cast<uint16_t>(can_reduce_children != 0),
+                                  .size_bytes = sizeof payload.exit + subject_bytes},
+                                 &payload);
+  return error != 0 ? error : static_cast<int>(call.GetConnection().GetReply().value);
+}
+
+ssize_t ff_find_file_after_task(ff_cluster* cluster, uint64_t task_id, char* buffer,
+                                size_t capacity) {
+  if (const int error = CheckHandle(__func__, cluster, Role::kClone); error != 0) return error;
+  CloneCall call(*cluster);
+  int error = call.Execute({.operation = Operation::kFindFileAfterTask, .task_id = task_id});
+  if (error != 0) return error;
+  const size_t size_bytes = call.GetConnection().GetReply().payload_bytes;
+  if (size_bytes > capacity) {
+    call.GetConnection().Adopt(-1);
+    return SetLastError(-EMSGSIZE, "%s: capacity=%zu is too small", __func__, capacity);
+  }
+  error = call.GetConnection().Receive(buffer, size_bytes);
+  return error != 0 ? error : static_cast<ssize_t>(size_bytes);
+}
+
 }  // extern "C"
 
 }  // namespace flockfork::guest

@@ -23,6 +23,8 @@ void BecomeClone(const guest_protocol::ForkGrant& grant) {
   ++clone_depth;
 }
 
+void InheritCloneHandle() { clone_handle.owner_pid = getpid(); }
+
 const ff_cluster* GetCloneHandle() {
   return clone_depth > 0 && IsOwnedByThisProcess(clone_handle) ? &clone_handle : nullptr;
 }

@@ -24,6 +24,9 @@ uint32_t GetCloneDepth();
 // Records that this process is now the clone that `grant` describes.
 void BecomeClone(const guest_protocol::ForkGrant& grant);
 
+// Lets this fork(2) child of a clone use the result of GetCloneHandle.
+void InheritCloneHandle();
+
 // This process's handle to the fork that created it, or null if it is not a clone.
 const ff_cluster* GetCloneHandle();
 

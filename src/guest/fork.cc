@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -42,6 +43,10 @@ struct CloneHook {
   void* context;
 };
 AtomicList<CloneHook> clone_hooks;
+
+void RunCloneHooks(uint32_t clone_id) {
+  clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(clone_id, hook.context); });
+}
 
 constexpr int kWaitIntervalMs = 250;
 
@@ -296,7 +301,7 @@ extern "C" int ff_fork_with_attributes(const ff_fork_options* options,
   *cluster = handle.release();
   if (member_id != 0) {
     model.NotifyLibraries();
-    clone_hooks.VisitOldestFirst([&](CloneHook hook) { hook.function(member_id, hook.context); });
+    RunCloneHooks(member_id);
   }
   return static_cast<int>(member_id);
 }
@@ -342,6 +347,24 @@ extern "C" int ff_check_fork() {
   }
   error = connection.ReceiveReply(deadline);
   return error != 0 ? error : static_cast<int>(connection.GetReply().value);
+}
+
+extern "C" int ff_become_task_child(ff_cluster* cluster, uint32_t hook_id) {
+  CloseTaskSessions(*cluster);
+  *cluster = MakeHandle(cluster->grant);
+  cluster->tasks.is_task_child = true;
+  InheritCloneHandle();
+  // Below a lower hard limit, the daemon cannot tell this child's descendants from others.
+  if (rlimit limit{}; getrlimit(RLIMIT_LOCKS, &limit) == 0) {
+    limit.rlim_cur = task_protocol::kChildMarkerBase + getpid();
+    setrlimit(RLIMIT_LOCKS, &limit);
+  }
+  // The session moves this process into a cgroup of its own, before the hooks allocate.
+  DaemonConnection connection(cluster->grant.socket_path);
+  if (const int error = OpenTaskSession(*cluster, connection, Deadline()); error != 0) return error;
+  cluster->tasks.idle_clone_sessions[0].fd = connection.ReleaseIfIntact();
+  if (hook_id != 0) RunCloneHooks(hook_id);
+  return 0;
 }
 
 extern "C" int ff_register_clone_hook(ff_clone_hook hook, void* context) {

@@ -15,6 +15,7 @@ using guest_protocol::Operation;
 guest_protocol::Request MakeQueueRequest(const ff_cluster& cluster, Operation operation) {
   guest_protocol::Request request = MakeRequest(cluster.grant, operation);
   request.offset = cluster.tasks.queue_id;
+  if (cluster.tasks.is_task_child) request.capacity = task_protocol::kChildSession;
   return request;
 }
 

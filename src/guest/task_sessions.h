@@ -34,6 +34,7 @@ struct TaskSessions {
   };
 
   uint64_t queue_id = 0;  // Not 0 in the handle of a standalone queue.
+  bool is_task_child = false;
   ConsumerSession submission;
   ConsumerSession reception;
   std::array<IdleSession, 64> idle_clone_sessions;

@@ -20,6 +20,22 @@ extern "C" int ff_end_task_runs(ff_cluster* cluster);
 // Not public API.
 extern "C" void ff_set_confirmation_marker(const char* fork_id);
 
+// A task child is a fork(2) child of a clone that claims tasks itself, and fails without its
+// siblings. See journal/python-map-processes.md. These calls are not public API.
+//
+// In a new child, before it has other threads: lets it use `cluster` for the task calls. Unless
+// `hook_id` is 0, calls the clone hooks with it.
+extern "C" int ff_become_task_child(ff_cluster* cluster, uint32_t hook_id);
+// In the clone, which has reaped the child `pid`: kills that child's descendants, and fails its
+// task. `subject` names the work that was in progress, and can be empty. With
+// `can_reduce_children`, a lack of memory is no crash of the task. Returns a ChildOutcome.
+extern "C" int ff_end_task_child(ff_cluster* cluster, int pid, int wait_status, const char* subject,
+                                 int can_reduce_children);
+// ff_find_private_file for a task child whose task has only its output left to send. It finds no
+// file while a sibling may have temporary ones, or once it has found one.
+extern "C" ssize_t ff_find_file_after_task(ff_cluster* cluster, uint64_t task_id, char* buffer,
+                                           size_t capacity);
+
 namespace flockfork::task_protocol {
 
 inline constexpr uint64_t kMaxInputBytes = uint64_t{16} << 20;
@@ -38,6 +54,24 @@ inline constexpr uint32_t kWaitForStoreFlag = 1U << 27;
 // A task has one run at a time, so its side effects need not tolerate a concurrent or aborted
 // repeat. It runs again only after a crash or the end of its worker's stream, which kills that run.
 inline constexpr uint32_t kSingleRunFlag = 1U << 26;
+
+// Request::capacity of the kOpenTaskSession of a task child.
+inline constexpr uint64_t kChildSession = 1;
+// The soft RLIMIT_LOCKS of a task child is this plus its PID. Linux does not enforce that limit,
+// and descendants keep it after setsid(2), execve(2) and the exit of their parents.
+inline constexpr uint64_t kChildMarkerBase = uint64_t{1} << 40;
+
+enum class ChildOutcome {
+  kHandled = 0,
+  kOutOfMemory = 1,  // Its task is returned. The clone must run fewer children.
+  kHostFault = 2,    // Its task is still held. The clone must exit with an error.
+};
+
+// Precedes the subject in the payload of kEndChild.
+struct ChildExit {
+  int32_t pid = 0;
+  int32_t wait_status = 0;
+};
 
 enum class Operation : uint16_t {
   // Reads size_bytes and timeout_ms. Reply payload: a Credit for at least that input, which
@@ -59,6 +93,10 @@ enum class Operation : uint16_t {
   kWaitTaskRedundant = 8,
   kDeferOutcome = 20,
   kEndRuns = 21,
+  // Reads code, which is can_reduce_children. A ChildExit follows. Reply: value is a ChildOutcome.
+  kEndChild = 22,
+  // Reads task_id. Reply payload: a path, or nothing.
+  kFindFileAfterTask = 23,
 };
 
 inline constexpr int64_t kNoTask = -1;

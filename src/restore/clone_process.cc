@@ -32,8 +32,8 @@ namespace flockfork {
 // then holds the guest's threads stopped until the release. If that thread ends early for any
 // reason, PTRACE_O_EXITKILL kills the guest, so an unlisted clone never runs user code.
 struct CloneProcess::State {
-  absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor, int cgroup_fd,
-                                         TimePoint deadline);
+  absl::StatusOr<Restorer> StartRestorer(const proto::Descriptor& descriptor,
+                                         const RestoreRequest& request);
   void KillAndWaitForSignals() const;
   absl::Status HoldFuseConnection(FuseServer& server, RingSlot slot) const;
   absl::Status MountServedFiles(const RestoreRequest& request);
@@ -60,9 +60,10 @@ struct CloneProcess::State {
 };
 
 absl::StatusOr<Restorer> CloneProcess::State::StartRestorer(const proto::Descriptor& descriptor,
-                                                            int cgroup_fd, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const auto process,
-                      clone_namespace->CreateGuestProcess(descriptor, cgroup_fd, deadline));
+                                                            const RestoreRequest& request) {
+  FF_ASSIGN_OR_RETURN(const auto process, clone_namespace->CreateGuestProcess(
+                                              descriptor, request.cgroup_fd, request.deadline,
+                                              request.process_id_index));
   FF_ASSIGN_OR_RETURN(guest_pidfd, OpenPidfd(process.pid));
   pid = process.pid;  // Publishes guest_pidfd to other threads.
   FF_ASSIGN_OR_RETURN(const Tracee leader, Tracee::Seize(process.pid, PTRACE_O_EXITKILL));
@@ -115,8 +116,7 @@ absl::StatusOr<std::vector<Tracee>> CloneProcess::State::RebuildGuest(
   proto::Descriptor descriptor = request.descriptor;
   FF_RETURN_IF_ERROR(AssignProcessId(descriptor, request.process_id_index));
   FF_ASSIGN_OR_RETURN(const auto foreign_vdso, ForeignVdso::AdaptDescriptor(descriptor));
-  FF_ASSIGN_OR_RETURN(Restorer restorer,
-                      StartRestorer(descriptor, request.cgroup_fd, request.deadline));
+  FF_ASSIGN_OR_RETURN(Restorer restorer, StartRestorer(descriptor, request));
   EnableKernelFeatures(descriptor, restorer.GetProgram());
   FF_ASSIGN_OR_RETURN(FdTable fd_table, FdTable::Create(restorer, clone_namespace->GetSocket(),
                                                         guest_pidfd.Get(), descriptor));

@@ -107,6 +107,16 @@ TEST(ProcessIdTest, ProcessesOfAForkHaveDistinctIds) {
   EXPECT_EQ(pids.size(), 256 * 32);
 }
 
+TEST(ProcessIdTest, ChildrenOfDifferentClonesHaveDistinctIds) {
+  absl::flat_hash_set<pid_t> pids;
+  for (uint64_t clone_index = 500; clone_index < 500 + 64; ++clone_index) {
+    const absl::StatusOr<pid_t> last_pid = SelectLastPid(MakeTestDescriptor(), {clone_index});
+    ASSERT_TRUE(last_pid.ok());
+    for (pid_t offset = 1; offset <= 170; ++offset) pids.insert(*last_pid + offset);
+  }
+  EXPECT_EQ(pids.size(), 64 * 170);
+}
+
 TEST(ProcessIdTest, NoIndexGivesAReservedId) {
   for (uint64_t clone_index = 0; clone_index <= kParentPid; ++clone_index) {
     const pid_t pid = GetAssignedPid({clone_index});

@@ -22,6 +22,13 @@ absl::StatusOr<pid_t> ReadPidLimit() {
   return static_cast<pid_t>(ParseNumber(text));
 }
 
+absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor) {
+  FF_ASSIGN_OR_RETURN(const pid_t pid_limit, ReadPidLimit());
+  const auto offset = static_cast<pid_t>(GenerateRandom<uint64_t>() % (pid_limit - kMinPid));
+  const pid_t pid = FindUnusedPid(descriptor, kMinPid + offset);
+  return pid < pid_limit ? pid : FindUnusedPid(descriptor, kMinPid);
+}
+
 // The reversed bits of process_index spread any number of processes evenly, and the other clones
 // fill the gaps between them.
 pid_t ComputeLowBits(ProcessIdIndex index) {
@@ -52,11 +59,13 @@ pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid) {
   return min_pid;
 }
 
-absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor) {
+absl::StatusOr<pid_t> SelectLastPid(const proto::Descriptor& descriptor,
+                                    const ProcessIdIndex& index) {
+  if (index.process_index != 0) return GenerateUnusedPid(descriptor);
   FF_ASSIGN_OR_RETURN(const pid_t pid_limit, ReadPidLimit());
-  const auto offset = static_cast<pid_t>(GenerateRandom<uint64_t>() % (pid_limit - kMinPid));
-  const pid_t pid = FindUnusedPid(descriptor, kMinPid + offset);
-  return pid < pid_limit ? pid : FindUnusedPid(descriptor, kMinPid);
+  // Fibonacci hashing spreads any run of consecutive indexes evenly.
+  const uint64_t fraction = (index.clone_index * 0x9e3779b97f4a7c15) >> 32;
+  return kMinPid + static_cast<pid_t>((fraction * (pid_limit - kMinPid)) >> 32);
 }
 
 absl::Status AssignProcessId(proto::Descriptor& descriptor, const ProcessIdIndex& index) {

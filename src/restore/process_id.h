@@ -18,8 +18,10 @@ struct ProcessIdIndex {
 // Returns the first ID from `min_pid` on that no thread of `descriptor` has.
 pid_t FindUnusedPid(const proto::Descriptor& descriptor, pid_t min_pid);
 
-// Returns a random ID that no thread of `descriptor` has.
-absl::StatusOr<pid_t> GenerateUnusedPid(const proto::Descriptor& descriptor);
+// Returns the ID after which the process's new threads and children are numbered. For the first
+// processes of N attempts, these IDs are at least kernel.pid_max / 3N apart.
+absl::StatusOr<pid_t> SelectLastPid(const proto::Descriptor& descriptor,
+                                    const ProcessIdIndex& index);
 
 // If `descriptor` has a parent_pid, gives its main thread, and so the process, a new ID. Random
 // generators detect a fork by that change, and some mix the ID into their output. The IDs are

@@ -36,12 +36,21 @@ int BlockedThreadSampler::SampleProcesses(std::span<const pid_t> pids) {
     for (const pid_t tid : ListProcDirectory(pid, "task").value_or(std::vector<int>())) {
       const std::string status_text = ReadProcFile(tid, "status").value_or("");
       if (!IsBlockedInFileSystem(tid, status_text) || IsInLockCall(tid)) continue;
-      const std::pair call(tid, ParseNumber(FindField(status_text, "voluntary_ctxt_switches")));
+      const std::tuple call(pid, tid,
+                            ParseNumber(FindField(status_text, "voluntary_ctxt_switches")));
       sample_counts_[call] = earlier_counts[call] + 1;
       max_count = std::max(max_count, sample_counts_[call]);
     }
   }
   return max_count;
+}
+
+std::vector<pid_t> BlockedThreadSampler::ListBlockedProcesses(int min_count) const {
+  std::vector<pid_t> pids;
+  for (const auto& [call, count] : sample_counts_) {
+    if (count >= min_count) pids.push_back(std::get<0>(call));
+  }
+  return pids;
 }
 
 }  // namespace flockfork

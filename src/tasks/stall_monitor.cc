@@ -2,6 +2,7 @@
 
 #include "base/sleep.h"
 #include "system/blocked_threads.h"
+#include "tasks/task_children.h"
 
 namespace flockfork {
 namespace {
@@ -24,7 +25,13 @@ void MonitorStalls(const std::stop_token& stop_token, const std::weak_ptr<CloneA
       pids = current_attempt->GetTaskProcesses().ListProcesses();
       std::ranges::copy(current_attempt->GetProcess().ListProcesses(), std::back_inserter(pids));
     }
-    if (sampler.SampleProcesses(pids) >= kStallSampleCount) current_worker->ReportStall();
+    sampler.SampleProcesses(pids);
+    for (const pid_t pid : sampler.ListBlockedProcesses(kStallSampleCount)) {
+      current_worker->ReportStall(FindTaskChild(pid));
+    }
+    const std::vector<pid_t> child_ids = current_worker->ListAbortedChildren();
+    KillTaskChildren(*current_attempt, child_ids);
+    for (const pid_t id : child_ids) current_worker->FailTasksOfChild(id, RunFailure::kStalled);
   }
 }
 

@@ -310,7 +310,9 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
       header.slot_count > 0 ? TimePoint::max() : std::min(inactive_since, Clock::now());
   if (header.type == FrameType::kResume)
     scheduler_.ResumeRun(worker_id, header.task_id, Clock::now());
-  if (header.type == FrameType::kStall && HasSingleRuns()) EndStalledRun(worker_id, header.task_id);
+  if (header.type == FrameType::kStall && HasSingleRuns()) {
+    EndStalledRun(worker_id, header.task_id, /*has_own_process=*/header.value == 1);
+  }
   // With several workers, the others repeat the runs of a stalled one.
   if (header.type == FrameType::kStall && workers_.size() == 1 && CanReplaceWorkers()) {
     stalled_clone_id_ = workers_.at(worker_id).hello.clone_id;
@@ -338,9 +340,10 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
   if (header.type == FrameType::kOutput) DismissStalledClone(workers_.at(worker_id).hello.clone_id);
 }
 
-// The worker kills the run and then ends its stream, so that the idle worker gets the task. A
-// second stall shows that the call is slow on any host.
-void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id) {
+// The worker kills the run and then fails it or ends its stream, so that the idle worker gets the
+// task. The latter also moves the clone off that host. A second stall shows that the call is slow
+// on any host.
+void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id, bool has_own_process) {
   const Worker& stalled = workers_.at(worker_id);
   bool has_idle_host = false;
   for (const auto& [other_id, other] : workers_) {
@@ -350,7 +353,11 @@ void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id) {
   if (!has_idle_host || !stalled_task_ids_.insert(task_id).second) return;
   spdlog::warn("fork_id={} task_id={} is blocked in a file system of host {}, and starts elsewhere",
                stalled.hello.fork_id, task_id, stalled.hello.host_name);
-  stalled.stream.FinishSending();
+  if (has_own_process && scheduler_.CountRuns(worker_id) > 1) {
+    stalled.stream.SendFrame({.type = FrameType::kAbort, .task_id = task_id});
+  } else {
+    stalled.stream.FinishSending();
+  }
 }
 
 bool TaskQueue::CanReplaceWorkers() const {

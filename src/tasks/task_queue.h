@@ -95,7 +95,8 @@ class TaskQueue : private TaskScheduler::Listener {
                   std::shared_ptr<const Payload> payload) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TimePoint UpdateWorkers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DismissWorker(WorkerId worker_id, bool has_succeeded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void EndStalledRun(WorkerId worker_id, uint64_t task_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EndStalledRun(WorkerId worker_id, uint64_t task_id, bool has_own_process)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanReplaceWorkers() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   // `clone_id` has finished a task.
   void DismissStalledClone(uint32_t clone_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

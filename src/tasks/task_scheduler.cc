@@ -25,6 +25,8 @@ constexpr uint64_t kMaxPrefetchBytes = 4 << 20;
 constexpr size_t kMaxSkippedTaskCount = 8;
 constexpr Duration kMinOtherWorkerTimeout = 10s;
 constexpr Duration kFirstOtherWorkerTimeout = 120s;  // Before any task has finished.
+// No repeat frees the slots of other workers whose single runs are slow.
+constexpr Duration kSingleRunOtherWorkerTimeout = 2s;
 
 }  // namespace
 
@@ -95,7 +97,7 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::FailRun(WorkerId worker_id
   Task& task = tasks_.at(task_id);
   if (is_returned) --task.run_count;
   if (failure == RunFailure::kSuspected) task.is_exclusive = true;
-  if (failure == RunFailure::kCrashed) {
+  if (failure == RunFailure::kCrashed || failure == RunFailure::kStalled) {
     task.crashed_worker_ids.push_back(worker_id);
     task.last_crash_time = next_selection_time_;
   }
@@ -169,7 +171,8 @@ bool TaskScheduler::AwaitsOtherWorker(const Task& task, TimePoint now) const {
   // The other workers can hang.
   const KindStatistics& statistics = statistics_.at(task.task_class.kind);
   const Duration timeout =
-      statistics.samples.empty()
+      !repeats_slow_runs_ ? kSingleRunOtherWorkerTimeout
+      : statistics.samples.empty()
           ? kFirstOtherWorkerTimeout
           : std::max(kMinOtherWorkerTimeout, 4 * statistics.median.turnaround_time);
   const auto is_other_worker = [&task](const auto& entry) {

@@ -25,6 +25,7 @@ enum class RunFailure {
   kCrashed,
   kFatal,
   kSuspected,  // The clone crashed while it held this task and others.
+  kStalled,    // The task should run on another worker, and the failure does not count.
 };
 
 enum class RunOutcome { kCounted, kRedundant, kLost, kCrashed, kReturned };
@@ -116,8 +117,9 @@ class TaskScheduler {
   std::vector<WorkerId> SelectSurplusWorkers(TimePoint now);
 
   bool HasRuns(WorkerId worker_id) const { return !workers_.at(worker_id).runs.empty(); }
+  size_t CountRuns(WorkerId worker_id) const { return workers_.at(worker_id).runs.size(); }
   bool IsWaitingForTask(WorkerId worker_id) const {
-    return !HasRuns(worker_id) && workers_.at(worker_id).slot_count > 0;
+    return CountRuns(worker_id) < workers_.at(worker_id).slot_count;
   }
   bool IsClosed() const { return is_closed_; }
   bool IsUnfinished(uint64_t task_id) const { return tasks_.contains(task_id); }

@@ -21,13 +21,16 @@ enum class FrameType : uint32_t {
   kResume = 2,   // The clone holds task_id from an earlier connection.
   kOutput = 3,   // value is the execution time in microseconds. Payload: the output.
   kFailure = 4,  // value is a RunFailure. Payload: the reason.
-  kStall = 9,    // A thread of the clone is blocked in a file system.
+  // A thread of the clone is blocked in a file system. value is 1 if it belongs to the task child
+  // that holds task_id.
+  kStall = 9,
 
   // From the queue.
   kTask = 5,  // value has the bits below. Payload: the input.
   kCancel = 6,
   kEnd = 7,      // value is 1 if the consumer needs no more of this worker, and 0 if it is gone.
   kRefusal = 8,  // The queue belongs to another user.
+  kAbort = 10,  // Answers a kStall with the value 1: kill that child, and fail its run as kStalled.
 };
 
 inline constexpr int64_t kExclusiveRunBit = 1;

@@ -143,6 +143,10 @@ void TaskWorker::HandleFrame(const FrameHeader& header, std::shared_ptr<const Pa
                              [&](const Task& task) { return task.id == task_id; }) > 0) {
       SendFailure(task_id, RunFailure::kReturned);
     }
+  } else if (header.type == FrameType::kAbort) {
+    if (const auto held = held_tasks_.find(task_id); held != held_tasks_.end()) {
+      held->second.is_aborted = true;
+    }
   } else if (header.type == FrameType::kEnd && header.value == 0) {
     is_queue_abandoned_ = true;
     unclaimed_tasks_.clear();
@@ -177,7 +181,8 @@ TimePoint TaskWorker::RunDueActions() {
   return Clock::now() + kBatchInterval;
 }
 
-absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const WaitLimit& limit) {
+absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const WaitLimit& limit,
+                                                                      pid_t child_id) {
   const absl::MutexLock lock(&mutex_);
   ++waiting_claim_count_;
   has_output_after_last_claim_ = false;
@@ -193,7 +198,8 @@ absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const Wait
 
   Task task = std::move(unclaimed_tasks_.front());
   unclaimed_tasks_.pop_front();
-  held_tasks_[task.id] = {Clock::now(), task.is_exclusive};
+  held_tasks_[task.id] = {Clock::now(), task.is_exclusive, child_id};
+  ++total_claim_count_;
   return task;
 }
 
@@ -214,6 +220,8 @@ std::shared_ptr<Payload> TaskWorker::AllocateOutput(uint64_t task_id, uint64_t s
 absl::Status TaskWorker::CompleteTask(uint64_t task_id, std::shared_ptr<const Payload> output) {
   const absl::MutexLock lock(&mutex_);
   FF_ASSIGN_OR_RETURN(const HeldTask task, FindHeldTask(task_id));
+  // The child is about to be killed, and must not begin another task.
+  if (task.is_aborted) return MakeGuestError(ECANCELED, "the stalled task starts on another host");
   if (!task.is_redundant && !output->IsStored()) {
     held_tasks_[task_id].is_output_refused = true;
     return MakeNoSpaceError(context_.this_host.name(), "output", task_id, output->GetSize());
@@ -254,6 +262,69 @@ absl::StatusOr<bool> TaskWorker::WaitUntilRedundant(uint64_t task_id, const Wait
   return held_tasks_.contains(task_id);
 }
 
+void TaskWorker::ReportStall(pid_t child_id) {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [task_id, task] : held_tasks_) {
+    // A process without a marker can belong to any child.
+    const bool is_only_candidate = child_id == 0 && held_tasks_.size() == 1;
+    if (task.child_id != 0 && task.child_id != child_id && !is_only_candidate) continue;
+    SendFrame({.type = FrameType::kStall,
+               .task_id = task_id,
+               .value = task.child_id != 0 && !is_only_candidate ? 1 : 0});
+    return;
+  }
+}
+
+std::vector<pid_t> TaskWorker::ListAbortedChildren() {
+  const absl::MutexLock lock(&mutex_);
+  std::vector<pid_t> child_ids;
+  for (const auto& [task_id, task] : held_tasks_) {
+    if (task.is_aborted) child_ids.push_back(task.child_id);
+  }
+  return child_ids;
+}
+
+void TaskWorker::FailTasksOfChild(pid_t child_id, RunFailure failure, std::string_view subject,
+                                  std::string_view crash_reason) {
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [task_id, task] : decltype(held_tasks_)(held_tasks_)) {
+    if (task.child_id != child_id) continue;
+    held_tasks_.erase(task_id);
+    if (task.is_aborted || failure != RunFailure::kCrashed) {
+      SendFailure(task_id, task.is_aborted ? RunFailure::kStalled : failure);
+    } else {
+      SendFailure(
+          task_id, failure,
+          DescribeCrash(subject.empty() ? absl::StrCat("task ", task_id) : subject, crash_reason));
+    }
+  }
+  changed_.NotifyAll();
+}
+
+std::string TaskWorker::DescribeCrash(std::string_view subject,
+                                      std::string_view crash_reason) const {
+  return absl::StrFormat(
+      "%s has crashed its process max_attempts=%d times; clone %d: %s; see `flockfork logs %s %d`",
+      subject, hello_.max_attempts, hello_.clone_id, crash_reason, hello_.fork_id, hello_.clone_id);
+}
+
+// If the search is skipped or discarded, the task that has caused that makes another one.
+std::string TaskWorker::FindFileAfterTask(uint64_t task_id,
+                                          const std::function<std::string()>& find_file) {
+  absl::ReleasableMutexLock lock(&mutex_);
+  if (has_found_file_ || !held_tasks_.contains(task_id)) return "";
+  held_tasks_[task_id].has_only_output_left = true;
+  const auto is_running = [](const auto& entry) { return !entry.second.has_only_output_left; };
+  if (std::ranges::any_of(held_tasks_, is_running)) return "";
+  const uint64_t claim_count = total_claim_count_;
+  lock.Release();
+  std::string path = find_file();
+  const absl::MutexLock result_lock(&mutex_);
+  if (has_found_file_ || total_claim_count_ != claim_count) return "";
+  has_found_file_ = !path.empty();
+  return path;
+}
+
 bool TaskWorker::HasRefusedOutput() {
   const absl::MutexLock lock(&mutex_);
   return std::ranges::any_of(held_tasks_,
@@ -267,12 +338,8 @@ bool TaskWorker::HandleCloneExit(const std::string& crash_reason) {
   const bool had_ended = std::exchange(has_ended_, true);
   for (const auto& [task_id, task] : tasks) {
     if (crash_reason.empty()) break;
-    SendFailure(
-        task_id, tasks.size() == 1 ? RunFailure::kCrashed : RunFailure::kSuspected,
-        absl::StrFormat("task %d has crashed its clone max_attempts=%d times; clone %d: %s; "
-                        "see `flockfork logs %s %d`",
-                        task_id, hello_.max_attempts, hello_.clone_id, crash_reason, hello_.fork_id,
-                        hello_.clone_id));
+    SendFailure(task_id, tasks.size() == 1 ? RunFailure::kCrashed : RunFailure::kSuspected,
+                DescribeCrash(absl::StrCat("task ", task_id), crash_reason));
   }
   // The processes of a killed namespace outlive its init process for an instant.
   EndWork(had_ended ? absl::OkStatus() : MakeGuestError(ECANCELED, "this attempt has ended"));

@@ -39,19 +39,24 @@ class TaskWorker : private TaskStream::Handler {
     return !held_tasks_.empty();
   }
 
-  void ReportStall() {
-    const absl::MutexLock lock(&mutex_);
-    if (held_tasks_.empty()) return;
-    SendFrame({.type = FrameType::kStall, .task_id = held_tasks_.begin()->first});
-  }
+  // `child_id` names a task child, or is 0 for any other process of the clone.
+  void ReportStall(pid_t child_id);
 
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
-  absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit);
+  absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit, pid_t child_id);
   // Returns the destination for the argument of CompleteTask.
   std::shared_ptr<Payload> AllocateOutput(uint64_t task_id, uint64_t size_bytes);
   absl::Status CompleteTask(uint64_t task_id, std::shared_ptr<const Payload> output);
   absl::Status FailTask(uint64_t task_id, RunFailure failure, std::string_view reason);
   absl::StatusOr<bool> WaitUntilRedundant(uint64_t task_id, const WaitLimit& limit);
+
+  // Returns the task children whose stalled runs the queue has aborted.
+  std::vector<pid_t> ListAbortedChildren();
+  // Call it after the exit of the child. `subject` and `crash_reason` describe a crash.
+  void FailTasksOfChild(pid_t child_id, RunFailure failure, std::string_view subject = {},
+                        std::string_view crash_reason = {});
+  // Serves ff_find_file_after_task with the result of `find_file`.
+  std::string FindFileAfterTask(uint64_t task_id, const std::function<std::string()>& find_file);
 
   // True if the clone holds a task whose output did not fit on this host.
   bool HasRefusedOutput();
@@ -66,6 +71,9 @@ class TaskWorker : private TaskStream::Handler {
   struct HeldTask {
     TimePoint claim_time;
     bool is_exclusive = false;
+    pid_t child_id = 0;
+    bool is_aborted = false;
+    bool has_only_output_left = false;
     bool is_redundant = false;
     bool is_output_refused = false;  // For lack of space on this host.
   };
@@ -83,6 +91,7 @@ class TaskWorker : private TaskStream::Handler {
   void EndWork(const absl::Status& claim_status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanClaimTask() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   absl::StatusOr<HeldTask> FindHeldTask(uint64_t task_id) const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
+  std::string DescribeCrash(std::string_view subject, std::string_view crash_reason) const;
   uint32_t GetClaimCount() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
   void SendFrame(FrameHeader header, std::shared_ptr<const Payload> payload = nullptr)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -108,6 +117,8 @@ class TaskWorker : private TaskStream::Handler {
   bool has_single_runs_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_host_fault_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t total_claim_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_found_file_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_ended_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_queue_abandoned_ ABSL_GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_queue_host_lost_ = false;       // The whole host of a standalone queue.

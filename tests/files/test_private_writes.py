@@ -71,6 +71,22 @@ flockfork.map(os.system, ["rm $(mktemp -p.)", "touch output", "touch other"], cl
     assert len(lines) == 1 and f"only clone 1 has '{view.directory}/o" in lines[0]
 
 
+def test_python_map_reports_no_temporary_file_of_a_running_item(view):
+    script = """import flockfork, os, time
+def run_item(index):
+    if index == 0:
+        open("temporary", "w").close()
+    while index < 2 and not os.path.exists("temporary") or index == 0 and not os.path.exists("go"):
+        time.sleep(0.01)
+    if index == 2:  # Item 1 has finished in this process.
+        open("go", "w").close()
+    if index == 0:
+        os.remove("temporary")
+        os.remove("go")
+flockfork.map(run_item, range(3), clone_count=1, processes_per_clone=2)"""
+    assert view.run_flockfork("run", "--", sys.executable, "-c", script).stderr == ""
+
+
 def test_attempt_fails_if_its_files_cannot_be_kept(run_pool):
     with run_view_pool(run_pool, 2, disk_mib=64) as view:
         with view.start_fork() as fork:

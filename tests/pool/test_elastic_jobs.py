@@ -77,7 +77,7 @@ def run_item(index):
         time.sleep(600)
     time.sleep(6 if index == 0 else 0)  # A shorter expected time would repeat item 1 early.
     return index
-print(flockfork.map(run_item, range(2), 1))
+print(flockfork.map(run_item, range(2), 1, processes_per_clone=1))
 """, tmp_path / "started")
     fork_id = wait_until(lambda: pool.read_json("forks"))[0]["fork_id"]
     (clone,) = wait_until(lambda: list_clones(pool, fork_id))

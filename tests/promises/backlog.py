@@ -73,11 +73,13 @@ class BacklogJob:
     def run_python_map(self) -> None:
         item_count = round(draw_log_uniform(self._random, 20, 2000))
         queue_timeout = self._request.queue_timeout_seconds or None
+        process_count = 1 + item_count % 3  # The job's duration must not depend on the machine.
+        keywords = {"queue_timeout": queue_timeout, "processes_per_clone": process_count}
         plan = {
             "item_count": item_count,
-            "item_seconds": self._clone_seconds / item_count,
+            "item_seconds": self._clone_seconds * process_count / item_count,
             "is_lazy": self._random.random() < 0.5,
-            "keywords": self._request.format_attributes() | {"queue_timeout": queue_timeout},
+            "keywords": self._request.format_attributes() | keywords,
         }
         table = python_map.generate_table(self._job)
         values = [python_map.compute_value(table, item) for item in range(item_count)]

@@ -458,7 +458,8 @@ def test_map_gives_the_remaining_items_to_the_free_clone(run_script):
             while index == 0 and not os.path.exists(f"{directory.name}/1"):
                 pass
             return index
-        assert map_items(wait_for_next_item, range(50), clone_count=2) == list(range(50))
+        values = map_items(wait_for_next_item, range(50), clone_count=2, processes_per_clone=1)
+        assert values == list(range(50))
     """)
 
 
@@ -480,7 +481,8 @@ def test_slow_item_does_not_let_imap_run_far_ahead(run_script):
             os.makedirs(f"{directory.name}/{index}", exist_ok=True)
             time.sleep(4 if index == 0 else 0)
             return len(os.listdir(directory.name)), bytes(4 << 20)
-        assert next(imap_items(count_started_items, range(100), 4))[0] < 40
+        # Each process adds a running item to those in the window.
+        assert next(imap_items(count_started_items, range(100), 4, processes_per_clone=1))[0] < 40
     """)
 
 
@@ -571,6 +573,25 @@ def test_mappy_example_equals_one_process(run_python, tmp_path):
     )
     assert actual == expected
     assert float(actual.splitlines()[1].split("\t")[1]) > 0.3
+
+
+@pytest.mark.parametrize("alignments_name", ["reads.bam", "reads.cram"])
+def test_bcftools_example_equals_a_plain_run(run_python, tmp_path, alignments_name):
+    script = f"""
+        zcat {GENOME_PATH} | head -n 900 | sed '1s/.*/>first/; 500s/.*/>HLA-A*01:01/' > ref.fa
+        samtools faidx ref.fa
+        wgsim -S 1 -N 5000 -r 0.003 -1 150 -2 150 ref.fa 1.fq 2.fq > /dev/null
+        minimap2 -ax sr ref.fa 1.fq 2.fq |
+            samtools sort --reference ref.fa --write-index -o {alignments_name}
+        bcftools mpileup --no-version -Ou -f "$PWD/ref.fa" "$PWD/{alignments_name}" |
+            bcftools call --no-version -mv
+    """
+    expected = subprocess.check_output(["bash", "-ec", script], cwd=tmp_path, text=True)
+    actual = run_python(
+        EXAMPLE_PATH.with_name("call_variants.py"), tmp_path / "ref.fa", tmp_path / alignments_name,
+        "--clones=2", "--region-bases=5000",
+    )
+    assert actual == expected and expected.count("\nHLA") > 20 and "INDEL;" in expected
 
 
 def test_event_loops_of_all_threads_continue_in_clones(run_script):

@@ -19,22 +19,29 @@ namespace {
 constexpr Duration kExitCheckInterval = 20ms;
 constexpr int kMaxKillRounds = 8;
 
-// Returns false if processes appear faster than they are killed. A guest can give any process a
-// snapshot's name, but it also controls the code of a real one.
-bool KillDescendants(pid_t init_pid, ino_t pid_namespace, bool spares_snapshots) {
+// A guest can give any process a snapshot's name, but it also controls the code of a real one.
+bool IsSnapshot(pid_t pid) { return ReadProcFile(pid, "comm").value_or("") == "ff-snapshot\n"; }
+
+// Returns false if processes appear faster than they are killed. Appends the pidfd of each killed
+// process to `pidfds`, unless that is null.
+bool KillDescendants(pid_t init_pid, ino_t pid_namespace,
+                     const std::function<bool(pid_t)>& is_selected,
+                     std::vector<UniqueFd>* pidfds = nullptr) {
   std::set<pid_t> seen_pids = {init_pid};
   for (int round = 0; round < kMaxKillRounds; ++round) {
-    const size_t seen_count = seen_pids.size();
+    bool has_new_process = false;
     for (const pid_t pid : ListProcessTree(init_pid)) {
       if (!seen_pids.insert(pid).second) continue;
-      const auto pidfd = OpenPidfd(pid);
+      auto pidfd = OpenPidfd(pid);
+      if (!pidfd.ok() || !is_selected(pid)) continue;
+      has_new_process = true;
       const auto namespaces = ListPidNamespaces(pid);
-      if (pidfd.ok() && namespaces.ok() && std::ranges::count(*namespaces, pid_namespace) > 0 &&
-          (!spares_snapshots || ReadProcFile(pid, "comm").value_or("") != "ff-snapshot\n")) {
+      if (namespaces.ok() && std::ranges::count(*namespaces, pid_namespace) > 0) {
         KillProcess(pidfd->Get());
+        if (pidfds != nullptr) pidfds->push_back(*std::move(pidfd));
       }
     }
-    if (round > 0 && seen_pids.size() == seen_count) return true;
+    if (round > 0 && !has_new_process) return true;
   }
   return false;
 }
@@ -140,7 +147,7 @@ absl::Status RestoredProcess::RestoreIntoCgroup(int cgroup_fd, const Options& op
   const auto on_read_failure =
       [this, init_pid = process_->GetNamespace().GetInitPid()](const absl::Status& error) {
         if (on_paging_failure_) on_paging_failure_(error);
-        KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/false);
+        KillDescendants(init_pid, GetPidNamespace(), [](pid_t /*pid*/) { return true; });
       };
   FF_RETURN_IF_ERROR(process_->Restore({
       .descriptor = image_->descriptor,
@@ -206,7 +213,18 @@ int RestoredProcess::WaitForExit() {
 
 void RestoredProcess::KillExceptSnapshots() {
   const pid_t init_pid = process_->GetNamespace().GetInitPid();
-  if (!KillDescendants(init_pid, GetPidNamespace(), /*spares_snapshots=*/true)) KillNamespace();
+  if (!KillDescendants(init_pid, GetPidNamespace(), std::not_fn(IsSnapshot))) KillNamespace();
+}
+
+void RestoredProcess::KillSelectedProcesses(const std::function<bool(pid_t)>& is_selected,
+                                            TimePoint deadline) const {
+  std::vector<UniqueFd> pidfds;
+  const auto is_killable = [&](pid_t pid) { return is_selected(pid) && !IsSnapshot(pid); };
+  if (!KillDescendants(process_->GetNamespace().GetInitPid(), GetPidNamespace(), is_killable,
+                       &pidfds)) {
+    process_->Kill();
+  }
+  for (const UniqueFd& pidfd : pidfds) WaitForFdEvents(pidfd.Get(), POLLIN, deadline);
 }
 
 void RestoredProcess::WaitForNamespaceExit(TimePoint deadline) const {

@@ -69,6 +69,9 @@ class RestoredProcess {
   void KillAndWaitForSignals() { process_->KillAndWaitForSignals(); }
   // Like KillNamespace, except for the snapshot processes of nested forks.
   void KillExceptSnapshots();
+  // The same for some processes. Returns once they have exited, or at `deadline`. Thread-safe.
+  void KillSelectedProcesses(const std::function<bool(pid_t)>& is_selected,
+                             TimePoint deadline) const;
   // Returns once every process of the namespace has exited, or at `deadline`. Thread-safe.
   void WaitForNamespaceExit(TimePoint deadline) const;
 

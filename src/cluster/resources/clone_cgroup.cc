@@ -28,13 +28,18 @@ absl::StatusOr<UniqueFd> CloneCgroup::Leaf::OpenDirectory() const {
   return directory;
 }
 
+absl::Status CloneCgroup::Leaf::AddProcess(pid_t pid) const {
+  FF_RETURN_IF_ERROR(OpenDirectory().status());
+  return cgroup_.WriteFile("cgroup.procs", absl::StrCat(pid));
+}
+
 uint64_t CloneCgroup::Leaf::CountMemoryKills() const {
   return cgroup_.ReadCounters("memory.events", {"oom_kill"});
 }
 
 std::string CloneCgroup::Leaf::ExplainFailure(std::string failure_reason) const {
   if (failure_reason.empty()) return "";
-  if (CountMemoryKills() > earlier_kill_count_) return clone_.DescribeMemoryKill();
+  if (HasMemoryKill()) return clone_.DescribeMemoryKill();
   if (const Cgroup& parent = clone_.cgroup_; parent.ReadCounters("pids.events", {"max"}) > 0) {
     absl::StrAppendFormat(&failure_reason,
                           " after the clone had reached its limit of %d processes and threads",
@@ -49,6 +54,21 @@ std::unique_ptr<CloneCgroup::Leaf> CloneCgroup::AcquireLeaf() {
   while (!used_leaf_indexes_.insert(index).second) ++index;
   lock.Release();
   return std::make_unique<Leaf>(*this, index);
+}
+
+absl::Status CloneCgroup::AddChild(pid_t child_id, pid_t pid) {
+  std::unique_ptr<Leaf> leaf = TakeChildLeaf(child_id);
+  if (leaf == nullptr) leaf = AcquireLeaf();
+  FF_RETURN_IF_ERROR(leaf->AddProcess(pid));
+  const absl::MutexLock lock(&mutex_);
+  child_leaves_[child_id].swap(leaf);
+  return absl::OkStatus();
+}
+
+std::unique_ptr<CloneCgroup::Leaf> CloneCgroup::TakeChildLeaf(pid_t child_id) {
+  const absl::MutexLock lock(&mutex_);
+  auto entry = child_leaves_.extract(child_id);
+  return entry ? std::move(entry.mapped()) : nullptr;
 }
 
 ProcessUsage CloneCgroup::MeasureUsage() const {

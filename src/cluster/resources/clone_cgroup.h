@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -13,9 +14,9 @@
 
 namespace flockfork {
 
-// The cgroup of one attempt. Its first process and each further one run in a leaf of their own,
-// with their descendants: `first` and `further/N`. The out-of-memory killer ends one whole leaf.
-// Thread-safe.
+// The cgroup of one attempt. Its first process, each further one and each task child run in a leaf
+// of their own, with their descendants: `first` and `further/N`. The out-of-memory killer ends one
+// whole leaf. Thread-safe.
 class CloneCgroup {
  public:
   // Destroy it after its processes have ended, and before its CloneCgroup.
@@ -28,6 +29,8 @@ class CloneCgroup {
 
     // Returns a descriptor for CLONE_INTO_CGROUP.
     absl::StatusOr<UniqueFd> OpenDirectory() const;
+    absl::Status AddProcess(pid_t pid) const;
+    bool HasMemoryKill() const { return CountMemoryKills() > earlier_kill_count_; }
     // Returns `failure_reason` of the leaf's process, corrected or extended if it has hit a limit.
     std::string ExplainFailure(std::string failure_reason) const;
 
@@ -47,6 +50,10 @@ class CloneCgroup {
   // Reuses the directory of an earlier leaf: the kernel keeps a removed cgroup while any cached
   // page is charged to it, and a clone can run thousands of tasks.
   std::unique_ptr<Leaf> AcquireLeaf();
+  // Moves the process `pid`, which is the task child `child_id`, into a leaf, unless it has one.
+  absl::Status AddChild(pid_t child_id, pid_t pid);
+  // Returns the leaf of that child, or null.
+  std::unique_ptr<Leaf> TakeChildLeaf(pid_t child_id);
   // Returns the CPU time so far, and the peak memory less the present page cache.
   ProcessUsage MeasureUsage() const;
   // Blocks while the kernel ends processes that exceed `limit_bytes`.
@@ -67,6 +74,8 @@ class CloneCgroup {
   DaemonCpuAccount daemon_cpu_account_{cgroup_, GetUsableCoreCount(), Clock::now()};
   absl::Mutex mutex_;
   std::set<int> used_leaf_indexes_ ABSL_GUARDED_BY(mutex_);
+  // Last, because the destructor of a leaf uses the members above.
+  std::map<pid_t, std::unique_ptr<Leaf>> child_leaves_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace flockfork

@@ -156,12 +156,13 @@ absl::Status CloneNamespace::SetClocks(const proto::Descriptor& descriptor) cons
 }
 
 absl::StatusOr<CloneNamespace::EmptyProcess> CloneNamespace::CreateGuestProcess(
-    const proto::Descriptor& descriptor, int cgroup_fd, TimePoint deadline) {
+    const proto::Descriptor& descriptor, int cgroup_fd, TimePoint deadline,
+    const ProcessIdIndex& index) {
   FF_RETURN_IF_ERROR(SetClocks(descriptor));
   // The guest must not inherit the daemon's protection from the out-of-memory killer. Lowering the
   // value may be forbidden, which is harmless.
   WriteTextFile(absl::StrCat("/proc/", init_pid_, "/oom_score_adj"), "0").IgnoreError();
-  FF_ASSIGN_OR_RETURN(const pid_t last_pid, GenerateUnusedPid(descriptor));
+  FF_ASSIGN_OR_RETURN(const pid_t last_pid, SelectLastPid(descriptor, index));
   const init_protocol::GuestRequest request{
       descriptor.threads(0).tid(), last_pid, descriptor.confinement().has_user_namespace() ? 1 : 0,
       (descriptor.confinement().namespace_flags() & CLONE_NEWNET) != 0 ? 1 : 0};

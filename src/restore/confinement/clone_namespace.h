@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "proto/descriptor.pb.h"
+#include "restore/process_id.h"
 
 namespace flockfork {
 
@@ -30,7 +31,8 @@ class CloneNamespace {
   // Creates the process with the descriptor's PID and clocks. It has all signals blocked, and its
   // descriptor 0 is the other end of GetSocket(). `cgroup_fd` is as in RestoreRequest.
   absl::StatusOr<EmptyProcess> CreateGuestProcess(const proto::Descriptor& descriptor,
-                                                  int cgroup_fd, TimePoint deadline);
+                                                  int cgroup_fd, TimePoint deadline,
+                                                  const ProcessIdIndex& index = {});
 
   // Becomes readable when the guest or init has exited.
   int GetSocket() const { return socket_.Get(); }
