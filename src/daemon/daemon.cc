@@ -40,6 +40,7 @@
 #include "system/cgroup_delegation.h"
 #include "system/procfs.h"
 #include "system/service_notification.h"
+#include "tasks/preemption_service.h"
 #include "tasks/timeline/timeline_recorder.h"
 
 namespace flockfork {
@@ -214,7 +215,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   cgroups = EnableCloneLimits(cgroup_subtree, config, *pager, admission);
   ParentHistory parent_history;
   RetainedImages retained_images(parent_history);
-  ForkQueue queue(*etcd, *registry, hosts);
+  ForkQueue queue(*etcd, *registry, hosts, *channels);
   FileService files(config, this_host, *data_directory, *channels);
   const ClusterContext context{config,  this_host, admission,       *channels, forks,
                                hosts,   *registry, *data_directory, *pager,    parent_history,
@@ -223,6 +224,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   JobFileService job_files(context, table);
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
+  PreemptionService preemption(tasks);
   ControlService control(context, table, StartSlurmEnforcement(context, table),
                          std::bind_front(&TaskService::ReadDemand, &tasks),
                          std::bind_front(&TaskService::CountUsedQueues, &tasks));
@@ -249,7 +251,7 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     FF_RETURN_IF_ERROR(admin_server.status());
     const auto control_port = ControlPort::Open(
         *channels, config.address, config.control_port,
-        {&control, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
+        {&control, &preemption, &parents, &images, &results.GetRpcService(), &files.GetRpcService(),
          &job_files.GetRpcService(), &jobs, &jobs.GetReplicaService()},
         [&tasks](UniqueFd socket) {
           std::thread(&TaskService::ServeWorkerConnection, &tasks, std::move(socket)).detach();

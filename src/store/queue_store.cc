@@ -66,13 +66,8 @@ absl::StatusOr<QueueSample> QueueStore::SampleEntries(const std::string& exclude
   etcd::RangeRequest request = MakePrefixRead(kQueueEntryPrefix);
   request.set_serializable(true);
   request.set_limit(kSampleSize);
-  etcd::RangeRequest job_request = MakeKeyRead(kWaitingJobKey);
-  job_request.set_serializable(true);
-  FF_ASSIGN_OR_RETURN(const auto reads,
-                      RunOperations(etcd_, {MakeRead(request), MakeRead(job_request)}, deadline));
-  const etcd::RangeResponse& range = reads.at(0).range();
-  QueueSample sample{.is_partial = range.entries_size() == kSampleSize,
-                     .has_waiting_job = !reads.at(1).range().entries().empty()};
+  FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range, etcd_.ReadRange(request, deadline));
+  QueueSample sample{.is_partial = range.entries_size() == kSampleSize};
   for (const etcd::KeyValue& entry : range.entries()) {
     FF_ASSIGN_OR_RETURN(const auto value, DecodeRecord<proto::QueueEntry>(entry));
     if (!value.has_grant() && value.fork_id() != excluded_fork_id) {

@@ -12,9 +12,6 @@
 
 namespace flockfork {
 
-// Exists, under the scheduler's lease, while a detached job without a fork waits for room.
-inline constexpr char kWaitingJobKey[] = "/flockfork/fork-queue/waiting-job";
-
 // The entries of one daemon share this prefix, so that it watches no others.
 std::string GetQueueEntryPrefix(const proto::HostReference& host);
 std::string GetQueueEntryKey(const proto::HostReference& host, const std::string& fork_id,
@@ -22,7 +19,6 @@ std::string GetQueueEntryKey(const proto::HostReference& host, const std::string
 
 struct QueueSample {
   bool is_partial = false;                 // The queue may have further entries.
-  bool has_waiting_job = false;            // kWaitingJobKey exists.
   std::set<std::string> waiting_fork_ids;  // Those without a grant.
 };
 

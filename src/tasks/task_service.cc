@@ -249,14 +249,18 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   const CloneAttempt* key = attempt.get();
   if (const auto entry = workers_.find(key); entry != workers_.end()) return entry->second;
   auto worker = std::make_shared<TaskWorker>(context_, hello);
-  const auto handle_exit = [this, key, worker, &clone = *attempt,
+  const auto suspension_count = std::ranges::count_if(
+      state->members[hello.clone_id].earlier_attempts(), &proto::EarlierAttempt::is_suspension);
+  const bool may_retry_without_space =
+      member->GetIdentity().attempt - suspension_count <= kMaxNoSpaceAttempt;
+  const auto handle_exit = [this, key, worker, &clone = *attempt, may_retry_without_space,
                             is_standalone =
                                 source.queue_id() != 0](const std::string& crash_reason) {
     const bool is_host_fault = !crash_reason.empty() && worker->HasRefusedOutput();
     if (is_host_fault) {
       clone.Kill(
           {.failure_reason = crash_reason + " after its host had no space for a task's output",
-           .is_preempted = clone.GetMember()->GetIdentity().attempt <= kMaxNoSpaceAttempt});
+           .is_preempted = may_retry_without_space});
     }
     absl::ReleasableMutexLock exit_lock(&mutex_);
     workers_.erase(key);
@@ -268,6 +272,8 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   };
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);
+  std::erase_if(preemptible_attempts_, [](const auto& entry) { return entry.second.expired(); });
+  if (state->record.is_preemptible()) preemptible_attempts_[hello.fork_id] = attempt;
 
   std::thread([worker, source, revision = state->revision, is_elastic = state->record.is_elastic(),
                weak_attempt = std::weak_ptr(attempt)]() mutable {
@@ -327,6 +333,26 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue
   if (!entry) return MakeQueueLostError();
   if (entry->owner.uid != owner_uid) return absl::PermissionDeniedError("owner_uid differs");
   return entry->queue;
+}
+
+void TaskService::SuspendClone(const std::string& fork_id, const std::string& reason,
+                               Duration grace_period) {
+  std::shared_ptr<CloneAttempt> attempt;  // Its destructor must not run under mutex_.
+  absl::ReleasableMutexLock lock(&mutex_);
+  const auto preemptible_attempt = preemptible_attempts_.find(fork_id);
+  if (preemptible_attempt == preemptible_attempts_.end()) return;
+  attempt = preemptible_attempt->second.lock();
+  const auto entry = workers_.find(attempt.get());
+  if (entry == workers_.end() || !entry->second->StopClaims()) return;
+  spdlog::info("fork_id={} suspends its clone, because {}", fork_id, reason);
+  const AttemptOutcome outcome{.failure_reason = reason, .is_suspension = true};
+  const auto end_clone = [worker = entry->second, weak_attempt = std::weak_ptr(attempt), outcome,
+                          deadline = Clock::now() + grace_period] {
+    worker->FinishHeldTasks(deadline);
+    if (const std::shared_ptr<CloneAttempt> clone = weak_attempt.lock()) clone->Kill(outcome);
+  };
+  lock.Release();
+  if (!TryStartThread([&] { std::thread(end_clone).detach(); }).ok()) attempt->Kill(outcome);
 }
 
 size_t TaskService::CountUsedQueues() {

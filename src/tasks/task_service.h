@@ -39,6 +39,10 @@ class TaskService {
   // Returns the number of incomplete standalone queues whose forks may still run clones.
   size_t CountUsedQueues();
 
+  // Ends this host's clone of a preemptible fork once it has finished its tasks, or after
+  // `grace_period`. Does not wait. Has no effect before the clone's first claim.
+  void SuspendClone(const std::string& fork_id, const std::string& reason, Duration grace_period);
+
   // Serves Control.ReadTaskDemand.
   proto::TaskDemand ReadDemand(const proto::ReadTaskDemandRequest& request);
 
@@ -73,6 +77,8 @@ class TaskService {
   std::map<std::pair<uid_t, uint64_t>, std::weak_ptr<TaskQueue>> closed_queues_
       ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<TaskQueue>> parent_queues_ ABSL_GUARDED_BY(mutex_);
+  // By fork ID.
+  std::map<std::string, std::weak_ptr<CloneAttempt>> preemptible_attempts_ ABSL_GUARDED_BY(mutex_);
   std::map<const CloneAttempt*, std::shared_ptr<TaskWorker>> workers_ ABSL_GUARDED_BY(mutex_);
 };
 

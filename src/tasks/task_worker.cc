@@ -203,8 +203,28 @@ absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const Wait
   return task;
 }
 
+bool TaskWorker::StopClaims() {
+  const absl::MutexLock lock(&mutex_);
+  if (std::exchange(are_claims_stopped_, true)) return false;
+  for (const Task& task : std::exchange(unclaimed_tasks_, {})) {
+    SendFailure(task.id, RunFailure::kReturned);
+  }
+  SendFrame({FrameType::kDemand});
+  return true;
+}
+
+void TaskWorker::FinishHeldTasks(TimePoint deadline) {
+  constexpr Duration kReceiptTimeout = 500ms;
+  const absl::MutexLock lock(&mutex_);
+  changed_.WaitUntil(mutex_, deadline,
+                     [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return held_tasks_.empty(); });
+  if (stream_ != nullptr) stream_->FinishSending();
+  changed_.WaitUntil(mutex_, Clock::now() + kReceiptTimeout,
+                     [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return stream_ == nullptr; });
+}
+
 bool TaskWorker::CanClaimTask() const {
-  if (unclaimed_tasks_.empty()) return false;
+  if (unclaimed_tasks_.empty() || are_claims_stopped_) return false;
   return held_tasks_.empty() ||
          (!unclaimed_tasks_.front().is_exclusive && !held_tasks_.begin()->second.is_exclusive);
 }
@@ -368,7 +388,9 @@ absl::StatusOr<TaskWorker::HeldTask> TaskWorker::FindHeldTask(uint64_t task_id) 
 }
 
 uint32_t TaskWorker::GetClaimCount() const {
-  return has_ended_ ? 0 : std::max(waiting_claim_count_, has_expired_claim_ ? 1U : 0U);
+  return has_ended_ || are_claims_stopped_
+             ? 0
+             : std::max(waiting_claim_count_, has_expired_claim_ ? 1U : 0U);
 }
 
 // Without a stream the frame is dropped: the queue repeats the runs of a broken stream.

@@ -42,6 +42,13 @@ class TaskWorker : private TaskStream::Handler {
   // `child_id` names a task child, or is 0 for any other process of the clone.
   void ReportStall(pid_t child_id);
 
+  // Returns the unclaimed tasks to the queue, and lets the clone claim no more. Returns false after
+  // the first call.
+  bool StopClaims();
+  // Waits until the clone holds no task or `deadline` passes, and then briefly for the queue's
+  // receipt of its outputs.
+  void FinishHeldTasks(TimePoint deadline);
+
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
   absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit, pid_t child_id);
   // Returns the destination for the argument of CompleteTask.
@@ -115,6 +122,7 @@ class TaskWorker : private TaskStream::Handler {
   Duration repetition_timeout_ ABSL_GUARDED_BY(mutex_) = 250ms;
   bool has_output_after_last_claim_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_single_runs_ ABSL_GUARDED_BY(mutex_) = false;
+  bool are_claims_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_host_fault_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_batching_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t total_claim_count_ ABSL_GUARDED_BY(mutex_) = 0;

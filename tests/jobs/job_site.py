@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -39,17 +39,22 @@ class JobSite:
             shutil.copy(get_guest_path("mock_classifier"), path)
         return [path, "{}", "-H", "unused", "-C", list_path]
 
-    def create_sample(self, suffix: str = ".sam", command: str = "") -> Sample:
-        """The aligner runs `command` at the last read."""
+    def create_sample(
+        self, suffix: str = ".sam", command: str = "", indexes: Sequence[int] = (99,)
+    ) -> Sample:
+        """The aligner runs `command` at the reads with `indexes`, which end with the last read."""
         directory = Path(tempfile.mkdtemp(dir=self.directory))
         directory.chmod(0o777)
-        return Sample(directory / f"{directory.name}{suffix}", commands={99: command})
+        output_path = directory / f"{directory.name}{suffix}"
+        return Sample(output_path, indexes[-1] + 1, dict.fromkeys(indexes, command))
 
-    def create_gated_sample(self, suffix: str = ".sam") -> tuple[Sample, Path]:
+    def create_gated_sample(
+        self, suffix: str = ".sam", gated_indexes: Sequence[int] = (99,)
+    ) -> tuple[Sample, Path]:
         """The job of the sample cannot finish until the returned path is unlinked."""
         gate_path = self._gate_directory / uuid.uuid4().hex
         gate_path.touch()
-        return self.create_sample(suffix, f"wait {gate_path}"), gate_path
+        return self.create_sample(suffix, f"wait {gate_path}", gated_indexes), gate_path
 
     def format_map_arguments(
         self, sample: Sample, *options: Argument, clone_count: int = 1
@@ -57,8 +62,11 @@ class JobSite:
         parent = [] if {"--", "--parent=classifier"} & set(options) else ["--parent=aligner"]
         return ["map", f"--clones={clone_count}", *sample.format_options(), *parent, *options]
 
-    def run_map(self, sample: Sample, *options: Argument, **keywords: Any) -> Any:
-        return self.run_command(*self.format_map_arguments(sample, *options), **keywords)
+    def run_map(
+        self, sample: Sample, *options: Argument, clone_count: int = 1, **keywords: Any
+    ) -> Any:
+        arguments = self.format_map_arguments(sample, *options, clone_count=clone_count)
+        return self.run_command(*arguments, **keywords)
 
     def start_map(self, host: str, sample: Sample, *options: str) -> subprocess.Popen[str]:
         """Faults of `host` reach the process."""

@@ -1,7 +1,8 @@
-/* Usage: mock_aligner FASTQ_PATH
+/* Usage: mock_aligner FASTQ_PATH [INDEX_BYTES]
  * Writes one SAM record for each read, whose name is its position. A comment after the name is a
  * command: "sleep MICROSECONDS", "wait PATH" until that path is removed, "check PATH", which fails
- * unless that file starts with "y", or "fail". */
+ * unless that file starts with "y", or "fail".
+ * An index has random bytes, and each run reads all its pages first. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -16,8 +17,13 @@ static int ReadFirstByte(const char* path) {
 }
 
 int main(int argument_count, char** arguments) {
-  FILE* input = argument_count == 2 ? fopen(arguments[1], "re") : NULL;
+  static volatile char index_bytes[16 << 20];
+  const size_t byte_count = argument_count == 3 ? strtoul(arguments[2], NULL, 10) : 0;
+  if (argument_count < 2 || byte_count > sizeof index_bytes) return EXIT_FAILURE;
+  for (size_t offset = 0; offset < byte_count; ++offset) index_bytes[offset] = (char)random();
+  FILE* input = fopen(arguments[1], "re");
   if (input == NULL) return EXIT_FAILURE;
+  for (size_t offset = 0; offset < byte_count; offset += 4096) (void)index_bytes[offset];
   puts("@SQ\tSN:chr1\tLN:100000000");
   char line[512];
   for (size_t line_index = 0; fgets(line, sizeof line, input) != NULL; ++line_index) {

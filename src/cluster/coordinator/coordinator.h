@@ -41,7 +41,7 @@ class Coordinator {
   CloneMonitor monitor_;
   RecordWriter writer_{io_};
   RestartScheduler restarts_{options_, io_, writer_};
-  GrowthScheduler growth_{options_, io_};
+  GrowthScheduler growth_{options_, io_, restarts_};
   StandbySelector standbys_{options_, io_};
   OccupancyPublisher occupancy_{io_};
   std::optional<TimePoint> parent_down_since_;

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/coordinator_driver.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/pool_coordinator_io.h"
@@ -52,12 +53,22 @@ CoordinatorDriver::~CoordinatorDriver() {
 TimePoint CoordinatorDriver::RecordSnapshotState(const ForkState& state) {
   if (!IsSameHost(state.record.parent_host(), context_.this_host)) return TimePoint::max();
   const bool has_snapshot = !image_->has_snapshot_exited();
+  const std::string& fork_id = state.record.fork_id();
   if (context_.registry.HasLease() && IsParentListingOutdated(state.record, has_snapshot)) {
     const auto update_listing = [&](proto::ForkRecord& record) {
       return UpdateParentListing(record, has_snapshot);
     };
-    context_.forks.UpdateRecord(state.record.fork_id(), update_listing, Clock::now() + 1s)
-        .IgnoreError();
+    context_.forks.UpdateRecord(fork_id, update_listing, Clock::now() + 1s).IgnoreError();
+  }
+  if (MustEndPreemption(state.record, has_snapshot)) {
+    const auto end_preemption = [&](proto::ForkRecord& record) {
+      if (!MustEndPreemption(record, has_snapshot)) return false;
+      record.set_is_preemptible(false);
+      return true;
+    };
+    if (context_.forks.UpdateRecord(fork_id, end_preemption, Clock::now() + 1s).ok()) {
+      spdlog::warn("fork_id={} is no longer preemptible, because its snapshot has ended", fork_id);
+    }
   }
   return Clock::now() + kCoordinatorPollInterval;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/coordinator/restart_scheduler.h"
 #include "cluster/member/member_rules.h"
 
 namespace flockfork {
@@ -19,6 +18,16 @@ uint32_t GetMaxCloneCount(const ForkState& state, const proto::TaskDemand& deman
   return state.record.max_clone_count() + (demand.has_stalled_clone() ? 1 : 0);
 }
 
+int64_t CountSuspendedClones(const ForkState& state) {
+  return std::ranges::count_if(
+      state.members, [&](const auto& member) { return IsSuspended(state.record, member); });
+}
+
+int64_t CountActiveClones(const ForkState& state) {
+  return static_cast<int64_t>(state.CountClones(proto::MemberRecord::RUNNING)) -
+         CountSuspendedClones(state);
+}
+
 }  // namespace
 
 void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
@@ -31,7 +40,12 @@ void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
     next_read_time_ = now + kCoordinatorPollInterval;
   }
   if (now >= next_read_time_) ReadDemand(state, now);
+  if (round_ && round_->resumes_clones && !restarts_.IsRoundActive()) {
+    round_.reset();
+    RequestHosts(CountMissingClones(state));
+  }
   if (round_) return;
+  UpdatePlacement(state);
   UpdateUsableHostCount(state, now);
   // Each request costs writes to the store, so it does not follow small changes.
   const uint32_t missing_count = CountMissingClones(state);
@@ -42,17 +56,20 @@ void GrowthScheduler::UpdateDemand(const ForkState& state, TimePoint now) {
 
 void GrowthScheduler::RequestHosts(uint32_t host_count) {
   if (std::exchange(requested_host_count_, host_count) == 0 && host_count == 0) return;
-  io_.RequestHosts(options_.placement, host_count, failed_round_count_);
+  io_.RequestHosts(placement_, host_count, failed_round_count_);
+}
+
+void GrowthScheduler::UpdatePlacement(const ForkState& state) {
+  PlacementRequest placement = restarts_.MakeResumptionPlacement(state);
+  if (placement.excluded_hosts != placement_.excluded_hosts) RequestHosts(0);
+  placement_ = std::move(placement);
 }
 
 // A request that the pool cannot grant even when it is idle would count as contention for ever.
 void GrowthScheduler::UpdateUsableHostCount(const ForkState& state, TimePoint now) {
   const uint32_t target_count =
       std::min(demand_.useful_clone_count(), GetMaxCloneCount(state, demand_));
-  if (now < next_host_count_time_ ||
-      state.CountClones(proto::MemberRecord::RUNNING) >= target_count) {
-    return;
-  }
+  if (now < next_host_count_time_ || CountActiveClones(state) >= target_count) return;
   next_host_count_time_ = now + kHostCountInterval;
   usable_host_count_ = io_.CountUsableHosts(options_.placement);
 }
@@ -80,8 +97,10 @@ uint32_t GrowthScheduler::CountMissingClones(const ForkState& state) const {
       std::min<int64_t>(max_count + demand_.dismissed_clone_count(), kMaxElasticCloneId);
   const int64_t useful_count =
       std::min<int64_t>({demand_.useful_clone_count(), max_count, usable_host_count_});
-  return std::max<int64_t>(
-      std::min(useful_count - running_count, max_id - record.clone_hosts_size()), 0);
+  const int64_t active_count = CountActiveClones(state);
+  const int64_t free_id_count = max_id - record.clone_hosts_size() + CountSuspendedClones(state);
+  return std::max<int64_t>(std::min(useful_count - active_count, free_id_count),
+                           active_count == 0 ? 1 : 0);
 }
 
 void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
@@ -103,16 +122,23 @@ void GrowthScheduler::ReadDemand(const ForkState& state, TimePoint now) {
 void GrowthScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   std::optional<proto::HostGrant> grant = io_.GetGrant();
   if (round_ || !grant) return;
-  const uint32_t clone_count = std::min<uint32_t>(CountMissingClones(state), grant->hosts_size());
+  uint32_t clone_count = std::min<uint32_t>(CountMissingClones(state), grant->hosts_size());
+  const int64_t suspended_count = CountSuspendedClones(state);
+  if (suspended_count > 0) clone_count = std::min<int64_t>(clone_count, suspended_count);
   if (clone_count == 0) return RequestHosts(0);
   CoordinatorIo::RestartRequest request = MakeRestartRequest(options_, state, clone_count, now);
   // A restore can need longer than the first timeout.
   request.deadline +=
       (request.deadline - now) * std::min(timed_out_round_count_, kMaxTimeoutExtensionCount);
   request.grant = std::move(grant);
-  round_ = {.previous_clone_count = state.record.clone_hosts_size(), .intended_count = clone_count};
-  io_.StartRestart(std::move(request),
-                   std::bind_front(&GrowthScheduler::HandleRestoreOutcome, this));
+  request.placement.excluded_hosts.insert(placement_.excluded_hosts.begin(),
+                                          placement_.excluded_hosts.end());
+  round_ = {.previous_clone_count = state.record.clone_hosts_size(),
+            .intended_count = clone_count,
+            .resumes_clones = suspended_count > 0};
+  const auto on_restore = std::bind_front(&GrowthScheduler::HandleRestoreOutcome, this);
+  if (round_->resumes_clones) return restarts_.ResumeClones(state, std::move(request), on_restore);
+  io_.StartRestart(std::move(request), on_restore);
 }
 
 void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts,
@@ -132,7 +158,7 @@ void GrowthScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::H
 
 void GrowthScheduler::AppendClones(const ForkState& state, proto::ForkRecord& record,
                                    TimePoint now) {
-  if (!round_ || round_->hosts.empty()) return;
+  if (!round_ || round_->hosts.empty() || round_->resumes_clones) return;
   const auto& listed_hosts = state.record.clone_hosts();
   CoordinatorIo::HostList unused_hosts;
   if (listed_hosts.size() > round_->previous_clone_count || record.is_killed() ||

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/coordinator/coordinator_io.h"
+#include "cluster/coordinator/restart_scheduler.h"
 
 namespace flockfork {
 
@@ -12,11 +13,12 @@ inline constexpr int kMaxElasticCloneId = 1024;
 
 // Asks the fork's task queue how many clones it can use, and the pool's queue how many hosts the
 // fork may take. A round restores that many clones, and then appends their hosts to the fork record
-// in one write. Not thread-safe. See journal/elastic-forks.md.
+// in one write. While clones are suspended, it resumes those instead. Not thread-safe. See
+// journal/elastic-forks.md.
 class GrowthScheduler {
  public:
-  GrowthScheduler(const CoordinatorOptions& options, CoordinatorIo& io)
-      : options_(options), io_(io) {}
+  GrowthScheduler(const CoordinatorOptions& options, CoordinatorIo& io, RestartScheduler& restarts)
+      : options_(options), io_(io), restarts_(restarts) {}
 
   void UpdateDemand(const ForkState& state, TimePoint now);
   void StartRoundIfDue(const ForkState& state, TimePoint now);
@@ -32,10 +34,12 @@ class GrowthScheduler {
     uint32_t intended_count = 0;
     CoordinatorIo::HostList hosts;  // Empty until their clones are restored.
     TimePoint write_deadline;
+    bool resumes_clones = false;  // It then ends with the round of RestartScheduler.
   };
 
   uint32_t CountMissingClones(const ForkState& state) const;
   void RequestHosts(uint32_t host_count);
+  void UpdatePlacement(const ForkState& state);
   void UpdateUsableHostCount(const ForkState& state, TimePoint now);
   void UpdateContention(TimePoint now);
   void ReadDemand(const ForkState& state, TimePoint now);
@@ -43,7 +47,9 @@ class GrowthScheduler {
 
   const CoordinatorOptions& options_;
   CoordinatorIo& io_;
+  RestartScheduler& restarts_;
 
+  PlacementRequest placement_;  // Of the request for hosts.
   proto::TaskDemand demand_;
   TimePoint next_read_time_;
   bool is_pool_contended_ = false;

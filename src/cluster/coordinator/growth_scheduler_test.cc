@@ -4,6 +4,7 @@
 
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/testing/fake_coordinator_io.h"
+#include "protocol/guest_protocol.h"
 
 namespace flockfork {
 namespace {
@@ -42,6 +43,12 @@ class GrowthTest : public testing::Test {
 
   void RecordExit(uint32_t clone_id) {
     EndAttempt(io_.state.record, {}, 1, io_.ChangeMember(clone_id));
+  }
+
+  void SuspendClone(uint32_t clone_id) {
+    io_.state.record.set_is_preemptible(true);
+    EndAttempt(io_.state.record, {.failure_reason = "preempted", .is_suspension = true}, 1,
+               io_.ChangeMember(clone_id));
   }
 
   FakeCoordinatorIo io_;
@@ -219,6 +226,73 @@ TEST_F(GrowthTest, CloneFailsIfFreeHostsCannotRestoreIt) {
   AdvanceTime(62s);
   EXPECT_EQ(io_.state.members[1].failure_reason(),
             "no host could restart the clone: restore failed");
+}
+
+TEST_F(GrowthTest, SuspendedCloneResumesOnlyWithAGrant) {
+  SuspendClone(1);
+  io_.operation_errors["restart"] = absl::ResourceExhaustedError("the host is full");
+  GrantHosts(1);
+  io_.operation_errors.clear();
+  AdvanceTime(300s);
+  EXPECT_TRUE(IsSuspended(io_.state.record, io_.state.members[1]));
+  GrantHosts(1);
+  EXPECT_TRUE(io_.state.members[1].has_host());
+  EXPECT_EQ(io_.state.record.clone_hosts_size(), 2);
+}
+
+TEST_F(GrowthTest, SuspendedCloneWithOneAttemptLeftAvoidsTheHostOfItsError) {
+  io_.state.record.set_max_attempts(2);
+  AdvanceTime(1s);
+  const std::string host_name = io_.state.members[1].host().name();
+  EndAttempt(io_.state.record, {"exited with status 1"}, 1, io_.ChangeMember(1));
+  AdvanceTime(1s);
+  ASSERT_TRUE(io_.state.members[1].has_host());
+  SuspendClone(1);
+  AdvanceTime(1s);
+  EXPECT_THAT(io_.requested_placement.excluded_hosts, testing::Contains(host_name));
+  GrantHosts(1);
+  ASSERT_TRUE(io_.state.members[1].has_host());
+  EXPECT_THAT(io_.requested_placement.excluded_hosts, ElementsAre("host0"));
+}
+
+TEST_F(GrowthTest, SuspensionsUseNoAttempt) {
+  io_.state.record.set_max_attempts(2);
+  for (uint32_t index = 0; index < 2 * guest_protocol::kMaxAttempts; ++index) {
+    SuspendClone(1);
+    GrantHosts(1);
+    ASSERT_TRUE(io_.state.members[1].has_host());
+  }
+  for (const auto state : {proto::MemberRecord::RUNNING, proto::MemberRecord::FAILED}) {
+    EndAttempt(io_.state.record, {"killed by signal 9"}, 1, io_.ChangeMember(1));
+    AdvanceTime(1s);
+    EXPECT_EQ(io_.state.members[1].state(), state);
+  }
+}
+
+TEST_F(GrowthTest, SuspendedCloneRestartsOnceItsForkIsNotPreemptible) {
+  SuspendClone(1);
+  io_.ChangeRecord().set_is_preemptible(false);
+  AdvanceTime(1s);
+  EXPECT_TRUE(io_.state.members[1].has_host());
+}
+
+TEST_F(GrowthTest, SuspendedCloneRestartsElsewhereAfterAFailedRestore) {
+  SuspendClone(1);
+  io_.operation_errors["restart"] = absl::FailedPreconditionError("restore failed");
+  GrantHosts(1);
+  io_.operation_errors.clear();
+  AdvanceTime(1s);
+  EXPECT_TRUE(io_.state.members[1].has_host());
+}
+
+TEST_F(GrowthTest, SuspendedClonesFailIfNoGrantedHostCanRestoreThem) {
+  SuspendClone(1);
+  SuspendClone(2);
+  io_.blocked_operations = {"restart"};
+  for (int index = 0; index < 40; ++index) GrantHosts(1);
+  EXPECT_EQ(io_.state.CountClones(proto::MemberRecord::FAILED), 2);
+  EXPECT_EQ(io_.state.members[2].failure_reason(), "no host could restart the clone: timeout");
+  EXPECT_EQ(io_.state.record.phase(), proto::ForkRecord::FINISHED);
 }
 
 TEST_F(GrowthTest, FixedSizeForkNeverAsks) {

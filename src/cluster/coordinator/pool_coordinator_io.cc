@@ -285,7 +285,7 @@ void PoolCoordinatorIo::WriteMember(const ForkState& state, MemberWrite write,
       spdlog::warn("fork_id={} member_id={} attempt={} is fenced: {}", fork_id_, member_id, attempt,
                    *end_reason);
     } else {
-      GetMetrics().clone_restarts.Increment();
+      if (!member.is_suspended()) GetMetrics().clone_restarts.Increment();
       spdlog::info("fork_id={} clone_id={} attempt={} restarts on host={}", fork_id_, member_id,
                    member.attempt(), member.host().name());
     }

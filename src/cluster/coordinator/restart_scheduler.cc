@@ -25,6 +25,11 @@ std::vector<std::string> ListHostsToAvoid(const proto::MemberRecord& clone, uint
   return counted_attempt_count + 1 >= max_attempts ? host_names : std::vector<std::string>();
 }
 
+// Restores time out if the memory server is alive but cannot read its snapshot.
+bool HasFailedDespiteCapacity(const absl::Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsDeadlineExceeded(status);
+}
+
 }  // namespace
 
 CoordinatorIo::RestartRequest MakeRestartRequest(const CoordinatorOptions& options,
@@ -56,7 +61,7 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
   bool is_due = restore_status_.ok() || now >= restore_end_time_ + kRoundRetryDelay;
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
     const AttemptId id{clone_id, state.members[clone_id].attempt()};
-    if (NeedsHost(state, id) && unplaced_since_.try_emplace(id, now).second) is_due = true;
+    if (NeedsRestart(state, id) && unplaced_since_.try_emplace(id, now).second) is_due = true;
   }
   if (unplaced_since_.empty() || !is_due) return;
 
@@ -99,6 +104,40 @@ void RestartScheduler::StartRoundIfDue(const ForkState& state, TimePoint now) {
                    std::bind_front(&RestartScheduler::HandleRestoreOutcome, this));
 }
 
+PlacementRequest RestartScheduler::MakeResumptionPlacement(const ForkState& state) const {
+  PlacementRequest placement = options_.placement;
+  for (const AttemptId id : ListSuspendedClones(state)) {
+    for (const std::string& host_name :
+         ListHostsToAvoid(state.members[id.clone_id], state.record.max_attempts())) {
+      placement.excluded_hosts.insert(host_name);
+    }
+  }
+  const bool avoids_hosts = placement.excluded_hosts != options_.placement.excluded_hosts;
+  return avoids_hosts && io_.CountUsableHosts(placement) == 0 ? options_.placement : placement;
+}
+
+void RestartScheduler::ResumeClones(
+    const ForkState& state, CoordinatorIo::RestartRequest request,
+    CoordinatorIo::Callback<absl::StatusOr<CoordinatorIo::HostList>> on_restore) {
+  std::vector<AttemptId> ids = ListSuspendedClones(state);
+  FF_CHECK(request.clone_count <= ids.size());
+  ids.resize(request.clone_count);
+  is_restoring_ = true;
+  io_.StartRestart(std::move(request), [this, ids, on_restore = std::move(on_restore)](
+                                           const auto& hosts, TimePoint now) {
+    is_restoring_ = false;
+    restore_end_time_ = now;
+    for (size_t index = 0; hosts.ok() && index < hosts->size(); ++index) {
+      assignments_.emplace(ids[index], (*hosts)[index]);
+    }
+    // The queue would repeat its grant for ever, whereas a restart has a timeout.
+    if (HasFailedDespiteCapacity(hosts.status())) {
+      for (const AttemptId id : ids) unplaced_since_.try_emplace(id, now);
+    }
+    on_restore(hosts, now);
+  });
+}
+
 void RestartScheduler::CancelRestarts(const ForkState& state, const std::string& reason,
                                       TimePoint now) {
   for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
@@ -114,14 +153,22 @@ bool RestartScheduler::NeedsHost(const ForkState& state, AttemptId id) {
          !state.record.is_killed();
 }
 
+std::vector<RestartScheduler::AttemptId> RestartScheduler::ListSuspendedClones(
+    const ForkState& state) {
+  std::vector<AttemptId> ids;
+  for (uint32_t clone_id = 1; clone_id < state.members.size(); ++clone_id) {
+    const proto::MemberRecord& clone = state.members[clone_id];
+    if (IsSuspended(state.record, clone)) ids.push_back({clone_id, clone.attempt()});
+  }
+  return ids;
+}
+
 void RestartScheduler::HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts,
                                             TimePoint now) {
   is_restoring_ = false;
   restore_status_ = hosts.status();
   restore_end_time_ = now;
-  // Restores time out if the memory server is alive but cannot read its snapshot.
-  const bool have_hosts_failed =
-      absl::IsFailedPrecondition(restore_status_) || absl::IsDeadlineExceeded(restore_status_);
+  const bool have_hosts_failed = HasFailedDespiteCapacity(restore_status_);
   failing_since_ = have_hosts_failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
   // An outage of etcd is no lack of hosts.
   if (absl::IsUnavailable(restore_status_)) {
@@ -171,10 +218,18 @@ void RestartScheduler::FailOverdueClones(const ForkState& state, TimePoint now) 
     reason = absl::StrCat("page source lost: no host could restart the clone; ",
                           state.record.source_loss_reason());
   }
+  bool has_overdue_clone = false;
   for (const auto& [id, start_time] : unplaced_since_) {
     if (NeedsHost(state, id) && restore_end_time_ - start_time > timeout) {
       writer_.WriteAttemptEnd(state, id.clone_id, {reason, /*is_retriable=*/false}, now);
+      has_overdue_clone = true;
     }
+  }
+  if (!has_overdue_clone || !is_failure_persistent) return;
+  // Otherwise each suspended clone would add a timeout of its own.
+  for (const AttemptId id : ListSuspendedClones(state)) {
+    if (unplaced_since_.contains(id)) continue;
+    writer_.WriteAttemptEnd(state, id.clone_id, {reason, /*is_retriable=*/false}, now);
   }
 }
 

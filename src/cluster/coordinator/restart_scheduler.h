@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/coordinator_io.h"
 #include "cluster/coordinator/record_writer.h"
+#include "cluster/member/member_rules.h"
 
 namespace flockfork {
 
@@ -25,6 +26,12 @@ class RestartScheduler {
   // Requests the writes that result from the latest round.
   void RecordRoundOutcome(const ForkState& state, TimePoint now);
   void StartRoundIfDue(const ForkState& state, TimePoint now);
+  // Excludes the hosts that a suspended clone with one attempt left must avoid, if others remain.
+  PlacementRequest MakeResumptionPlacement(const ForkState& state) const;
+  // Starts a round for the first `request.clone_count` suspended clones. No round may be active.
+  // If the granted hosts cannot restore them, they are restarted like lost clones.
+  void ResumeClones(const ForkState& state, CoordinatorIo::RestartRequest request,
+                    CoordinatorIo::Callback<absl::StatusOr<CoordinatorIo::HostList>> on_restore);
   // Fails the clones that wait for a host.
   void CancelRestarts(const ForkState& state, const std::string& reason, TimePoint now);
   bool IsRoundActive() const { return is_restoring_ || !assignments_.empty(); }
@@ -38,6 +45,10 @@ class RestartScheduler {
   };
 
   static bool NeedsHost(const ForkState& state, AttemptId id);
+  static bool NeedsRestart(const ForkState& state, AttemptId id) {
+    return NeedsHost(state, id) && !IsSuspended(state.record, state.members[id.clone_id]);
+  }
+  static std::vector<AttemptId> ListSuspendedClones(const ForkState& state);
   void HandleRestoreOutcome(const absl::StatusOr<CoordinatorIo::HostList>& hosts, TimePoint now);
   void WriteAssignments(const ForkState& state, TimePoint now);
   void FailOverdueClones(const ForkState& state, TimePoint now);

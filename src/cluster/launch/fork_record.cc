@@ -17,6 +17,10 @@ proto::ForkRecord MakeForkRecord(const ForkRequest& request, const PeerIdentity&
   record.set_owner_uid(guest.uid);
   record.set_parent_pid(guest.pid);
   record.set_is_elastic((request.arguments.flags & guest_protocol::kElastic) != 0);
+  const auto has_flag = [&](uint32_t flag) { return (request.arguments.flags & flag) != 0; };
+  record.set_is_preemptible(record.is_elastic() && has_flag(guest_protocol::kPreemptible));
+  if (has_flag(guest_protocol::kLowPriority)) record.set_priority(-1);
+  if (has_flag(guest_protocol::kHighPriority)) record.set_priority(1);
   record.set_min_clone_count(request.arguments.min_clone_count);
   record.set_max_clone_count(request.arguments.clone_count);
   if (const uint64_t count = request.arguments.initial_clone_count;

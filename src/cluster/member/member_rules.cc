@@ -12,25 +12,31 @@ namespace {
 
 // Bounds the size of a member record. Each crash rewrites it, and etcd keeps up to 60 s of writes.
 constexpr int kMaxListedAttemptCount = 128;
+constexpr int kMaxListedSuspensionCount = 32;
 
 bool HasAttemptLeft(const proto::ForkRecord& fork, const MemberRecord& member,
                     const AttemptOutcome& outcome) {
   const auto& earlier_attempts = member.earlier_attempts();
-  if (outcome.is_task_crash) return true;
+  if (outcome.is_task_crash || outcome.is_suspension) return true;
   int64_t attempt_count = member.attempt();
   for (const proto::EarlierAttempt& earlier : earlier_attempts) {
-    attempt_count -= earlier.is_task_crash() + earlier.omitted_successor_count();
+    attempt_count -=
+        earlier.is_task_crash() + earlier.is_suspension() + earlier.omitted_successor_count();
   }
   if (attempt_count >= guest_protocol::kMaxAttempts) return false;
   if (outcome.has_never_run || outcome.is_run_aborted) return true;
   if (fork.max_attempts() <= 1 && !fork.is_elastic()) return false;
   const auto preemption_count =
-      std::ranges::count_if(earlier_attempts, &proto::EarlierAttempt::is_preempted);
+      std::ranges::count_if(earlier_attempts, [](const proto::EarlierAttempt& earlier) {
+        return earlier.is_preempted() && !earlier.is_suspension();
+      });
   return outcome.is_preempted || attempt_count - preemption_count < fork.max_attempts();
 }
 
 void AddEarlierAttempt(const AttemptOutcome& outcome, int64_t now_unix_us, MemberRecord& member) {
-  if (outcome.is_task_crash && member.earlier_attempts_size() >= kMaxListedAttemptCount) {
+  member.set_is_suspended(outcome.is_suspension);
+  if ((outcome.is_task_crash && member.earlier_attempts_size() >= kMaxListedAttemptCount) ||
+      (outcome.is_suspension && member.earlier_attempts_size() >= kMaxListedSuspensionCount)) {
     proto::EarlierAttempt& last = *member.mutable_earlier_attempts()->rbegin();
     last.set_omitted_successor_count(last.omitted_successor_count() + 1);
     member.clear_usage();
@@ -39,7 +45,8 @@ void AddEarlierAttempt(const AttemptOutcome& outcome, int64_t now_unix_us, Membe
   proto::EarlierAttempt& earlier = *member.add_earlier_attempts();
   earlier.set_host_name(member.host().name());
   earlier.set_failure_reason(outcome.failure_reason);
-  earlier.set_is_preempted(outcome.is_preempted || outcome.has_never_run);
+  earlier.set_is_preempted(outcome.is_preempted || outcome.has_never_run || outcome.is_suspension);
+  earlier.set_is_suspension(outcome.is_suspension);
   earlier.set_is_task_crash(outcome.is_task_crash);
   earlier.set_started_unix_us(member.started_unix_us());
   earlier.set_ended_unix_us(now_unix_us);

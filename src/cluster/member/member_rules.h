@@ -38,6 +38,13 @@ inline bool IsSameHost(const proto::HostReference& left, const proto::HostRefere
 
 inline constexpr char kTaskQueueEndedReason[] = "its task queue has ended";
 
+// True if the clone has been preempted, and gets a host only through the queue. Without the page source
+// it is restarted like a lost one, which has a timeout.
+inline bool IsSuspended(const proto::ForkRecord& fork, const proto::MemberRecord& clone) {
+  return clone.is_suspended() && !clone.has_host() && !IsFinal(clone) && fork.is_preemptible() &&
+         fork.source_loss_reason().empty();
+}
+
 // True while the fork waits for hosts, or has a clone that is not final.
 inline bool MayRunClones(const ForkState& state) {
   return state.IsCommitted() ? state.CountClones(proto::MemberRecord::RUNNING) > 0
@@ -58,12 +65,13 @@ struct AttemptOutcome {
   bool has_never_run = false;      // Its host had no restored process to release.
   bool is_source_timeout = false;  // Retriable only if another host has the pages.
   bool is_run_aborted = false;     // Killed so that its task can restart. Implies is_preempted.
+  bool is_suspension = false;      // Preempted by another fork or a drain.
 };
 
 // Applies the end of the current attempt. A final state never changes. A running member succeeds,
 // moves to its next attempt without a host, or fails if no attempt remains. Preempted attempts do
 // not count against max_attempts, unless that is 1, which promises that no clone of a fixed-size
-// fork starts twice. Task crashes and aborted runs never count.
+// fork starts twice. Task crashes, aborted runs and suspensions never count.
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 proto::MemberRecord& member);
 

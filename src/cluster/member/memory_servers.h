@@ -43,4 +43,12 @@ inline bool UpdateParentListing(proto::ForkRecord& record, bool has_snapshot) {
   return true;
 }
 
+// True if the fork is preemptible, although no host could restore a suspended clone.
+inline bool MustEndPreemption(const proto::ForkRecord& record, bool has_snapshot) {
+  const auto is_parent_host = [&](const auto& name) { return name == record.parent_host().name(); };
+  return record.is_preemptible() && !has_snapshot &&
+         record.phase() == proto::ForkRecord::COMMITTED && !record.is_killed() &&
+         std::ranges::all_of(record.complete_server_names(), is_parent_host);
+}
+
 }  // namespace flockfork

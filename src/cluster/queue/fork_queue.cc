@@ -50,10 +50,12 @@ std::optional<proto::HostGrant> QueueTicket::GetGrant() const {
   return queue_.entries_.at(key_)->grant;
 }
 
-ForkQueue::ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts)
+ForkQueue::ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts,
+                     ChannelPool& channels)
     : etcd_(etcd),
       registry_(registry),
       hosts_(hosts),
+      channels_(channels),
       thread_("ff-queue", [this] { return RunStep(); }) {}
 
 ForkQueue::~ForkQueue() {
@@ -77,8 +79,7 @@ absl::StatusOr<bool> ForkQueue::HasOtherWaiters(const std::string& fork_id, Time
   constexpr Duration kGrantDelay = 300ms;
   QueueStore store(etcd_);
   FF_ASSIGN_OR_RETURN(const QueueSample first, store.SampleEntries(fork_id, deadline));
-  if (first.is_partial || first.has_waiting_job) return true;
-  if (first.waiting_fork_ids.empty()) return false;
+  if (first.is_partial || first.waiting_fork_ids.empty()) return first.is_partial;
   std::this_thread::sleep_for(kGrantDelay);
   FF_ASSIGN_OR_RETURN(const QueueSample second, store.SampleEntries(fork_id, deadline));
   return std::ranges::any_of(first.waiting_fork_ids, [&](const std::string& waiting_id) {
@@ -193,7 +194,7 @@ absl::Status ForkQueue::UpdateEvaluator(const EvaluatorRole& role, bool has_entr
   if (revision == 0) return absl::OkStatus();
   spdlog::info("this host now evaluates the queue");
   last_role_revision_ = revision;
-  evaluator_ = std::make_unique<QueueEvaluator>(etcd_, hosts_, revision);
+  evaluator_ = std::make_unique<QueueEvaluator>(etcd_, hosts_, channels_, revision);
   return absl::OkStatus();
 }
 

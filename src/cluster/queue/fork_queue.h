@@ -16,6 +16,7 @@
 
 namespace flockfork {
 
+class ChannelPool;
 class ForkQueue;
 class HostDirectory;
 class HostRegistry;
@@ -44,7 +45,8 @@ class QueueTicket {
 // the first ticket, and soon no watch without one. Thread-safe. Must outlive its tickets.
 class ForkQueue {
  public:
-  ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts);
+  ForkQueue(EtcdClient& etcd, const HostRegistry& registry, HostDirectory& hosts,
+            ChannelPool& channels);
   ~ForkQueue();
 
   // Never blocks. `on_grant` runs on another thread and must not block.
@@ -75,6 +77,7 @@ class ForkQueue {
   EtcdClient& etcd_;
   const HostRegistry& registry_;
   HostDirectory& hosts_;
+  ChannelPool& channels_;
 
   absl::Mutex mutex_;
   std::map<std::string, std::shared_ptr<LocalEntry>> entries_ ABSL_GUARDED_BY(mutex_);  // By key.

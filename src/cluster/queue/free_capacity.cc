@@ -22,6 +22,10 @@ void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) 
   candidates.resize(std::min(candidates.size(), max_count));
 }
 
+void RemoveClone(HostUsage& usage, const CloneDemand& demand) {
+  usage.RemoveResources(ComputeForkResources(demand, 1), {.parent_key = demand.parent_key});
+}
+
 }  // namespace
 
 FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
@@ -39,7 +43,7 @@ FreeCapacity::FreeCapacity(std::span<const proto::HostRecord> hosts, const PoolO
   }
   for (const proto::HostRecord& record : hosts) {
     const std::string& name = record.host().name();
-    const Resources capacity = GetHostCapacity(record);
+    const Resources capacity = capacities_[name] = GetHostCapacity(record);
     if (!record.is_draining() && CanHoldClone(capacity, GetHostUsage(usage_, name), {})) {
       open_hosts_.emplace_hint(open_hosts_.end(), name, capacity);
     }
@@ -50,6 +54,40 @@ bool FreeCapacity::HasRoom(const std::string& host_name, const CloneDemand& dema
   const auto host = open_hosts_.find(host_name);
   return host != open_hosts_.end() &&
          CanHoldClone(host->second, GetHostUsage(usage_, host_name), demand);
+}
+
+bool FreeCapacity::HasRoomWithout(const std::string& host_name,
+                                  std::span<const CloneDemand> ended_clones,
+                                  const CloneDemand& demand) const {
+  HostUsage usage = GetHostUsage(usage_, host_name);
+  for (const CloneDemand& clone : ended_clones) RemoveClone(usage, clone);
+  return CanHoldClone(capacities_.at(host_name), usage, demand);
+}
+
+void FreeCapacity::RemoveEndingClone(const std::string& host_name, const CloneDemand& demand) {
+  RemoveClone(usage_[host_name], demand);
+  open_hosts_.erase(host_name);
+}
+
+std::vector<Candidate> FreeCapacity::RankUsableHosts(const QueueRequest& request,
+                                                     const ForkOccupancy& fork,
+                                                     uint32_t elapsed_delay_count) const {
+  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
+  RemoveColdCandidates(
+      candidates, fork.host_names.size() + fork.granted_host_names.size() + request.max_clone_count,
+      elapsed_delay_count);
+  return candidates;
+}
+
+std::vector<Candidate> FreeCapacity::RankFullHosts(const QueueRequest& request,
+                                                   const ForkOccupancy& fork,
+                                                   uint32_t elapsed_delay_count) const {
+  std::vector<Candidate> candidates = RankUsableHosts(request, fork, elapsed_delay_count);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return !candidate.is_full || absl::c_linear_search(fork.host_names, candidate.host.name()) ||
+           absl::c_linear_search(fork.granted_host_names, candidate.host.name());
+  });
+  return candidates;
 }
 
 bool FreeCapacity::IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
@@ -74,14 +112,11 @@ std::vector<std::string> FreeCapacity::ListFreeHosts(const PlacementRequest& pla
 
 std::vector<Candidate> FreeCapacity::RankFreeHosts(const QueueRequest& request,
                                                    const ForkOccupancy& fork,
-                                                   uint32_t elapsed_delay_count) const {
+                                                   uint32_t elapsed_delay_count,
+                                                   size_t min_count) const {
   // Most requests of a long queue end here, without a ranking of all hosts.
-  const size_t min_count = request.min_clone_count;
   if (ListFreeHosts(request.placement, fork, min_count).size() < min_count) return {};
-  std::vector<Candidate> candidates = RankHosts(hosts_, usage_, request.placement).candidates;
-  RemoveColdCandidates(
-      candidates, fork.host_names.size() + fork.granted_host_names.size() + request.max_clone_count,
-      elapsed_delay_count);
+  std::vector<Candidate> candidates = RankUsableHosts(request, fork, elapsed_delay_count);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return !IsFreeForFork(candidate.host.name(), request.placement, fork);
   });

@@ -24,6 +24,9 @@ struct ForkOccupancy {
   bool is_elastic = false;                      // Its restarts can wait without a limit.
   std::vector<std::string> standby_host_names;  // Those without one of its clones.
   std::string parent_host_name;                 // Empty once that host is lost.
+  bool is_preemptible = false;
+  int priority = 0;
+  int64_t created_unix_us = 0;
 };
 
 using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.
@@ -37,10 +40,15 @@ class FreeCapacity {
                HostPredicate is_hold_suspended);
 
   bool HasRoom(const std::string& host_name, const CloneDemand& demand) const;
-  // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
-  // they are evidently fewer than request.min_clone_count.
-  std::vector<Candidate> RankFreeHosts(const QueueRequest& request, const ForkOccupancy& fork,
+  bool HasRoomWithout(const std::string& host_name, std::span<const CloneDemand> ended_clones,
+                      const CloneDemand& demand) const;
+  // Returns the usable hosts without room and without a clone of `fork`, in order of preference.
+  std::vector<Candidate> RankFullHosts(const QueueRequest& request, const ForkOccupancy& fork,
                                        uint32_t elapsed_delay_count) const;
+  // Returns the hosts with room for a further clone of `fork` in order of preference, or none if
+  // they are evidently fewer than `min_count`.
+  std::vector<Candidate> RankFreeHosts(const QueueRequest& request, const ForkOccupancy& fork,
+                                       uint32_t elapsed_delay_count, size_t min_count) const;
 
   // Hosts never refuse a parent, so the start of `fork` could take the room that its parent's host
   // keeps for a restart or an overdue request. Tells whether it would exceed max_fork_count or the
@@ -50,6 +58,8 @@ class FreeCapacity {
   // Adds the snapshot, which the parent's host counts from the commit.
   void AddParent(const ForkOccupancy& fork);
   void AddClone(const std::string& host_name, const CloneDemand& demand);
+  // Only HasRoomWithout counts the room of that clone. HasRoom is false for its host afterwards.
+  void RemoveEndingClone(const std::string& host_name, const CloneDemand& demand);
   // Once a round of restarts has found too few hosts with room, holds all usable ones.
   void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller
@@ -61,6 +71,8 @@ class FreeCapacity {
   const HostHolds& GetHolds() const { return holds_; }
 
  private:
+  std::vector<Candidate> RankUsableHosts(const QueueRequest& request, const ForkOccupancy& fork,
+                                         uint32_t elapsed_delay_count) const;
   void HoldHost(const std::string& fork_id, const Candidate& candidate, const CloneDemand& demand);
   bool IsFreeForFork(const std::string& host_name, const PlacementRequest& placement,
                      const ForkOccupancy& fork) const;
@@ -72,6 +84,7 @@ class FreeCapacity {
   void ProtectFromParents(std::span<const Candidate> candidates, bool is_suspendable);
 
   const std::span<const proto::HostRecord> hosts_;
+  absl::flat_hash_map<std::string_view, Resources> capacities_;  // By host name.
   PoolUsage usage_;
   HostHolds holds_;
   std::map<std::string, Resources> protected_capacities_;  // By host name.

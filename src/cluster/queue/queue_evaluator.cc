@@ -13,13 +13,17 @@ constexpr Duration kRetryDelay = 100ms;
 // Events accumulate for this multiple of an evaluation's duration, which grows with the pool.
 constexpr int kPausePerEvaluationDuration = 3;
 constexpr Duration kMaxPause = 100ms;
+constexpr Duration kPreemptionRetryInterval = 250ms;
+constexpr Duration kPreemptionCallTimeout = 2s;
 
 }  // namespace
 
-QueueEvaluator::QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, int64_t role_revision)
+QueueEvaluator::QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, ChannelPool& channels,
+                               int64_t role_revision)
     : etcd_(etcd),
       hosts_(hosts),
       role_revision_(role_revision),
+      client_(channels, /*fork_id=*/"", /*epoch=*/0),
       thread_("ff-evaluator", [this] { return RunStep(); }),
       host_subscription_(hosts.SubscribeToChanges([this] {
         have_hosts_changed_ = true;
@@ -85,6 +89,22 @@ absl::Status QueueEvaluator::ApplyUpdates() {
   return absl::OkStatus();
 }
 
+void QueueEvaluator::SendPreemptions(TimePoint now) {
+  std::erase_if(preemption_retry_times_, [now](const auto& entry) { return entry.second <= now; });
+  for (const Preemption& preemption : policy_.GetPreemptions()) {
+    if (!preemption_retry_times_.emplace(preemption, now + kPreemptionRetryInterval).second)
+      continue;
+    const auto record = std::ranges::lower_bound(
+        *live_hosts_, preemption.host_name, {},
+        [](const proto::HostRecord& entry) { return entry.host().name(); });
+    proto::PreemptCloneRequest request;
+    request.set_fork_id(preemption.fork_id);
+    client_.StartCall(record->host(), &proto::ClonePreemption::Stub::AsyncPreemptClone, request,
+                      now + kPreemptionCallTimeout, [](const auto&, const auto&) {});
+  }
+  client_.Drain(now + 20ms);  // A call makes progress only while its client is polled.
+}
+
 absl::StatusOr<TimePoint> QueueEvaluator::EvaluateQueue() {
   FF_RETURN_IF_ERROR(ApplyUpdates());
   if (!view_) return TimePoint::max();
@@ -104,7 +124,11 @@ absl::StatusOr<TimePoint> QueueEvaluator::EvaluateQueue() {
   const TimePoint end_time = Clock::now();
   next_step_time_ =
       end_time + std::min(kPausePerEvaluationDuration * (end_time - start_time), kMaxPause);
-  const TimePoint expiry_time = std::min(input.expiry_time, policy_.GetNextDelayEnd(start_time));
+  SendPreemptions(end_time);
+  TimePoint expiry_time = std::min(input.expiry_time, policy_.GetNextDelayEnd(start_time));
+  if (!policy_.GetPreemptions().empty()) {
+    expiry_time = std::min(expiry_time, end_time + kPreemptionRetryInterval);
+  }
   if (entries.empty()) return expiry_time;
 
   // An event follows both a write and a conflict, and causes the next evaluation.

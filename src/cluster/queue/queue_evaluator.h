@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/step_thread.h"
+#include "cluster/control/control_client.h"
 #include "cluster/queue/queue_view.h"
 #include "store/etcd/etcd_watcher.h"
 #include "store/host_directory.h"
@@ -19,7 +20,8 @@ namespace flockfork {
 class QueueEvaluator {
  public:
   // Grants take effect only while the evaluator key has `role_revision`.
-  QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, int64_t role_revision);
+  QueueEvaluator(EtcdClient& etcd, HostDirectory& hosts, ChannelPool& channels,
+                 int64_t role_revision);
 
   int64_t GetRoleRevision() const { return role_revision_; }
   // Since when the queue has been empty, or TimePoint::max().
@@ -31,6 +33,7 @@ class QueueEvaluator {
   absl::Status ApplyUpdates();
   // Returns when it must run again if no event occurs.
   absl::StatusOr<TimePoint> EvaluateQueue();
+  void SendPreemptions(TimePoint now);
 
   EtcdClient& etcd_;
   HostDirectory& hosts_;
@@ -42,7 +45,9 @@ class QueueEvaluator {
   PoolImageListings images_ ABSL_GUARDED_BY(mutex_);
   bool have_images_changed_ ABSL_GUARDED_BY(mutex_) = false;
 
-  // Only thread_ uses these five.
+  // Only thread_ uses these seven.
+  ControlClient client_;
+  std::map<Preemption, TimePoint> preemption_retry_times_;
   std::deque<WatchUpdate> pending_updates_;
   std::optional<std::vector<proto::HostRecord>> live_hosts_;
   std::optional<QueueView> view_;

@@ -10,7 +10,12 @@
 namespace flockfork {
 namespace {
 
-constexpr double kColdHostPenalty = 1.125;
+// A short job would end before it has grown onto the hosts that become free last.
+constexpr Duration kPreemptionTimeout = 1s;
+// A clone gets 0.5 s for its tasks, and 0.5 s for the receipt of their outputs.
+constexpr Duration kVictimTimeout = 3s;
+// After that many, the estimate of the room is wrong, and further preemptions would gain nothing.
+constexpr uint32_t kMaxFailedStartsForPreemption = 8;
 // How many of a user's oldest forks are searched for one whose next host is warm.
 constexpr size_t kWarmSearchDepth = 8;
 
@@ -24,24 +29,25 @@ struct Contender {
   bool exceeds_pool = false;  // The usable hosts are too few even when they are idle.
   std::optional<std::vector<Candidate>> candidates;  // The most preferred comes last.
   std::vector<proto::HostReference> granted_hosts;
+  std::optional<std::vector<Candidate>> full_candidates;  // The most preferred comes first.
+  uint32_t preempted_host_count = 0;
 };
 
 struct User {
-  double core_count = 0;
-  std::deque<Contender*> contenders;  // Those that may get another host, oldest first.
+  std::deque<Contender*> contenders;  // Those that may get another host, by priority and age.
 };
-
-double CountCores(const CloneDemand& demand) { return std::max(demand.core_count, 1U); }
 
 class Evaluation {
  public:
   Evaluation(std::span<const proto::HostRecord> hosts, const PoolOccupancy& forks,
-             std::span<Contender> contenders, FreeCapacity::HostPredicate is_hold_suspended)
+             std::span<Contender> contenders, FreeCapacity::HostPredicate is_hold_suspended,
+             VictimStates victim_states)
       : capacity_(hosts, forks, std::move(is_hold_suspended)),
         contenders_(contenders),
-        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()) {
+        max_bypass_count_(QueuePolicy::kMaxBypassesPerHost * hosts.size()),
+        planner_(forks, std::move(victim_states), capacity_, core_counts_) {
     for (const auto& [fork_id, fork] : forks) {
-      users_[fork.owner_uid].core_count +=
+      core_counts_[fork.owner_uid] +=
           CountCores(fork.placement.demand) *
           static_cast<double>(fork.host_names.size() + fork.granted_host_names.size());
       capacity_.HoldHostsForRestarts(fork_id, fork);
@@ -60,8 +66,10 @@ class Evaluation {
   // A user's rank can worsen while others are served, so it is checked when the user comes first.
   void ServeUsers() {
     std::priority_queue<Rank, std::vector<Rank>, std::greater<>> ranks;
-    for (const auto& [uid, user] : users_) {
-      if (!user.contenders.empty()) ranks.emplace(user.core_count, user.contenders.front());
+    for (auto& [uid, user] : users_) {
+      std::ranges::stable_sort(user.contenders, std::greater(),
+                               [](const Contender* contender) { return contender->fork.priority; });
+      ranks.emplace(core_counts_[uid], user.contenders.front());
     }
     while (!ranks.empty()) {
       const Rank rank = ranks.top();
@@ -84,24 +92,29 @@ class Evaluation {
   }
 
   const HostHolds& GetHolds() const { return capacity_.GetHolds(); }
+  const PreemptionSet& GetPreemptions() const { return planner_.GetPreemptions(); }
 
  private:
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
   using Rank = std::pair<double, Contender*>;
 
   bool IsOverdue(const Contender& contender) const {
-    return contender.bypass_counts.as_oldest_of_user >= max_bypass_count_;
+    return !contender.fork.is_preemptible &&
+           contender.bypass_counts.as_oldest_of_user >= max_bypass_count_;
   }
 
   // Without the penalty for a cold host, users with equal shares would exchange hosts, and so
   // images, whenever a clone exits.
   Rank RankUser(const User& user) {
+    const ForkOccupancy& first_fork = user.contenders.front()->fork;
+    const double core_count = core_counts_[first_fork.owner_uid];
     for (size_t index = 0; index < std::min(user.contenders.size(), kWarmSearchDepth); ++index) {
       Contender& contender = *user.contenders[index];
-      if (!IsNextHostCold(contender)) return {user.core_count, &contender};
+      if (contender.fork.priority < first_fork.priority) break;
+      if (!IsNextHostCold(contender)) return {core_count, &contender};
       if (IsOverdue(contender)) break;
     }
-    return {user.core_count * kColdHostPenalty, user.contenders.front()};
+    return {core_count * kColdHostPenalty, user.contenders.front()};
   }
 
   bool IsNextHostCold(Contender& contender) {
@@ -112,8 +125,9 @@ class Evaluation {
 
   const Candidate* FindNextHost(Contender& contender) {
     if (!contender.candidates) {
-      contender.candidates =
-          capacity_.RankFreeHosts(contender.request, contender.fork, contender.elapsed_delay_count);
+      const uint32_t min_count = MayPreempt(contender) ? 1 : contender.request.min_clone_count;
+      contender.candidates = capacity_.RankFreeHosts(contender.request, contender.fork,
+                                                     contender.elapsed_delay_count, min_count);
       std::ranges::reverse(*contender.candidates);
     }
     std::vector<Candidate>& candidates = *contender.candidates;
@@ -131,23 +145,49 @@ class Evaluation {
     return capacity_.HasRoom(candidate.host.name(), contender.request.placement.demand);
   }
 
-  bool HasFreeHosts(Contender& contender, uint32_t host_count) {
-    if (FindNextHost(contender) == nullptr) return false;
+  uint32_t CountFreeHosts(Contender& contender, uint32_t max_count) {
+    if (FindNextHost(contender) == nullptr) return 0;
+    if (max_count == 1) return 1;
     const auto has_room = [&](const Candidate& candidate) { return HasRoom(contender, candidate); };
-    return host_count == 1 || std::ranges::count_if(*contender.candidates, has_room) >= host_count;
+    return std::min<size_t>(std::ranges::count_if(*contender.candidates, has_room), max_count);
+  }
+
+  bool MayPreempt(const Contender& contender) const {
+    return !contender.is_anticipated &&
+           contender.request.failed_start_count < kMaxFailedStartsForPreemption &&
+           planner_.MayPreempt(contender.fork);
+  }
+
+  bool PreemptHosts(Contender& contender, uint32_t host_count) {
+    if (!MayPreempt(contender)) return false;
+    if (!contender.full_candidates) {
+      contender.full_candidates =
+          capacity_.RankFullHosts(contender.request, contender.fork, contender.elapsed_delay_count);
+    }
+    if (!planner_.PlanClones(contender.fork, contender.request.placement.demand, host_count,
+                             *contender.full_candidates)) {
+      return false;
+    }
+    contender.preempted_host_count += host_count;
+    return true;
   }
 
   // Grants the minimum, or else one further host. Returns whether the fork may get more.
   bool ServeContender(Contender& contender) {
     const QueueRequest& request = contender.request;
-    const bool is_first_grant = contender.granted_hosts.empty();
+    const bool is_first_grant =
+        contender.granted_hosts.empty() && contender.preempted_host_count == 0;
     const uint32_t host_count = is_first_grant ? request.min_clone_count : 1;
     const bool adds_parent =
         is_first_grant && !contender.fork.is_committed && contender.fork.granted_host_names.empty();
     // A hold may be waiting for the clone that waits for this fork.
     if (adds_parent && !request.is_nested && capacity_.WouldParentDisplaceHold(contender.fork))
       return false;
-    if (!HasFreeHosts(contender, host_count)) {
+    const uint32_t free_count = CountFreeHosts(contender, host_count);
+    const double free_core_count = free_count * CountCores(request.placement.demand);
+    core_counts_[contender.fork.owner_uid] += free_core_count;
+    if (free_count < host_count && !PreemptHosts(contender, host_count - free_count)) {
+      core_counts_[contender.fork.owner_uid] -= free_core_count;
       if (is_first_grant && !contender.fork.is_committed &&
           contender.bypass_counts.as_oldest_of_group >= host_count) {
         contender.exceeds_pool = !capacity_.HoldHostsForRequest(
@@ -156,26 +196,28 @@ class Evaluation {
       return false;
     }
     if (adds_parent) capacity_.AddParent(contender.fork);
-    for (uint32_t index = 0; index < host_count; ++index) {
+    for (uint32_t index = 0; index < free_count; ++index) {
       contender.granted_hosts.push_back(TakeNextHost(contender));
       capacity_.AddClone(contender.granted_hosts.back().name(), request.placement.demand);
     }
-    users_[contender.fork.owner_uid].core_count +=
-        host_count * CountCores(request.placement.demand);
-    return contender.granted_hosts.size() < request.max_clone_count;
+    return contender.granted_hosts.size() + contender.preempted_host_count <
+           request.max_clone_count;
   }
 
   FreeCapacity capacity_;
   const std::span<Contender> contenders_;
   const uint64_t max_bypass_count_;
   std::map<uint32_t, User> users_;
+  UserCoreCounts core_counts_;
+  PreemptionPlanner planner_;
 };
 
 // Equal for forks that can use the same hosts.
 size_t HashConstraints(const Contender& contender) {
   const PlacementRequest& placement = contender.fork.placement;
   return absl::HashOf(placement.allowed_hosts, placement.excluded_hosts,
-                      placement.demand.core_count, placement.demand.memory_bytes);
+                      placement.demand.core_count, placement.demand.memory_bytes,
+                      contender.fork.priority);
 }
 
 // Returns each user's oldest new fork and oldest running fork with each value of `get_group`, among
@@ -202,6 +244,7 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
                                                            TimePoint now) {
   const auto has_ended = [&](const auto& entry) { return !forks.contains(entry.first); };
   absl::erase_if(bypass_counts_, has_ended);
+  absl::erase_if(start_deadlines_, has_ended);
   absl::erase_if(delays_, has_ended);
   absl::erase_if(last_grants_, has_ended);
   for (const WaitingRequest& waiting : requests) UncountRefusedGrant(*waiting.request);
@@ -220,17 +263,27 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     }
   }
 
-  Evaluation evaluation(hosts, forks, contenders, [&](const std::string& host_name) {
+  const auto is_hold_suspended = [&](const std::string& host_name) {
     return hold_timer_.IsSuspended(host_name, now);
-  });
+  };
+  Evaluation evaluation(hosts, forks, contenders, is_hold_suspended, GetVictimStates(now));
   evaluation.ServeOverdueForks();
   evaluation.ServeUsers();
   hold_timer_.RecordHolds(evaluation.GetHolds(), now);
+  RecordPreemptions(evaluation.GetPreemptions(), forks, now);
 
   std::map<size_t, proto::HostGrant> grants;
   uint64_t clone_count = 0;
   for (size_t index = 0; index < contenders.size(); ++index) {
-    if (contenders[index].granted_hosts.empty() || contenders[index].is_anticipated) continue;
+    const Contender& contender = contenders[index];
+    const bool awaits_preemptions =
+        contender.preempted_host_count > 0 && !contender.fork.is_committed &&
+        now < start_deadlines_.try_emplace(contender.request.fork_id, now + kPreemptionTimeout)
+                  .first->second;
+    if (awaits_preemptions || contender.is_anticipated ||
+        contender.granted_hosts.size() < contender.request.min_clone_count) {
+      continue;
+    }
     grants[index] = evaluation.MakeGrant(contenders[index]);
     clone_count += contenders[index].granted_hosts.size();
   }
@@ -250,6 +303,27 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     bypassed->oldest_of_group.push_back(contender->request.fork_id);
   }
   return grants;
+}
+
+VictimStates QueuePolicy::GetVictimStates(TimePoint now) const {
+  VictimStates states;
+  for (const auto& [preemption, deadline] : victim_deadlines_) {
+    states[preemption] = now < deadline ? VictimState::kEnding : VictimState::kUnresponsive;
+  }
+  return states;
+}
+
+void QueuePolicy::RecordPreemptions(const PreemptionSet& preemptions, const PoolOccupancy& forks,
+                                    TimePoint now) {
+  preemptions_ = preemptions;
+  std::erase_if(victim_deadlines_, [&](const auto& entry) {
+    const auto fork = forks.find(entry.first.fork_id);
+    return fork == forks.end() ||
+           std::ranges::count(fork->second.host_names, entry.first.host_name) == 0;
+  });
+  for (const Preemption& preemption : preemptions) {
+    victim_deadlines_.try_emplace(preemption, now + kVictimTimeout);
+  }
 }
 
 void QueuePolicy::UncountRefusedGrant(const QueueRequest& request) {

@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "cluster/queue/free_capacity.h"
+#include "cluster/queue/preemption_planner.h"
 
 namespace flockfork {
 
@@ -21,11 +22,13 @@ struct WaitingRequest {
 
 // Hosts go, in this order, to
 //   1. the restarts of lost clones;
-//   2. a new fork that has been bypassed by kMaxBypassesPerHost clones for each host of the pool;
-//   3. the user who occupies the fewest cores, and among that user's forks to the oldest.
-// A fork that does not fit is skipped until min_clone_count clones have bypassed it. From then on,
-// the hosts that it needs stay free, within the limits of HoldTimer. An elastic fork
-// avoids cold hosts for some time after its first request; see delay_scheduling.h.
+//   2. a new fork that has been bypassed by kMaxBypassesPerHost clones for each host of the pool,
+//      unless it is preemptible;
+//   3. the user who occupies the fewest cores, and to that user's forks by priority and age.
+// A fork that finds no room takes what PreemptionPlanner allows. If it still does not fit, it is
+// skipped until min_clone_count clones have bypassed it. From then on, the hosts that it needs stay
+// free, within the limits of HoldTimer. An elastic fork avoids cold hosts for some time after its
+// first request; see delay_scheduling.h.
 //
 // The counts and those times are the only state. Not thread-safe.
 class QueuePolicy {
@@ -44,6 +47,8 @@ class QueuePolicy {
                                                 const PoolOccupancy& forks,
                                                 std::span<const WaitingRequest> requests,
                                                 TimePoint now);
+  // Returns the clones for whose room the forks of the last GrantHosts wait.
+  const PreemptionSet& GetPreemptions() const { return preemptions_; }
   // Returns when the same input can next have another result.
   TimePoint GetNextDelayEnd(TimePoint now) const;
 
@@ -69,11 +74,18 @@ class QueuePolicy {
 
   // A host that has refused its clone has bypassed no fork.
   void UncountRefusedGrant(const QueueRequest& request);
+  VictimStates GetVictimStates(TimePoint now) const;
+  void RecordPreemptions(const PreemptionSet& preemptions, const PoolOccupancy& forks,
+                         TimePoint now);
 
   absl::flat_hash_map<std::string, CountedGrant> last_grants_;    // By fork ID.
   absl::flat_hash_map<std::string, BypassCounts> bypass_counts_;  // By fork ID.
   absl::flat_hash_map<std::string, ColdHostDelays> delays_;       // By fork ID.
   HoldTimer hold_timer_;
+  PreemptionSet preemptions_;
+  std::map<Preemption, TimePoint> victim_deadlines_;  // Of the victims that have not ended yet.
+  // By fork ID. Until then, a new fork waits for all the hosts that it preempts.
+  absl::flat_hash_map<std::string, TimePoint> start_deadlines_;
 };
 
 }  // namespace flockfork

@@ -21,6 +21,8 @@ class SimulatedPool {
     uint32_t max_clone_count = min_clone_count;
     int64_t work = 10;       // In clone steps.
     uint64_t index_key = 0;  // If not 0, the job has a large image.
+    bool is_preemptible = false;
+    int priority = 0;
     int start_step = -1;
   };
 
@@ -42,7 +44,11 @@ class SimulatedPool {
     request.placement.platform = platform_;
     request.placement.affinity_key = job.index_key;
     request.placement.demand.image_bytes = job.index_key == 0 ? 0 : kLargeImageBytes;
-    forks[fork_id] = {.owner_uid = job.uid, .placement = request.placement};
+    forks[fork_id] = {.owner_uid = job.uid,
+                      .placement = request.placement,
+                      .is_preemptible = job.is_preemptible,
+                      .priority = job.priority};
+    first_requests_[fork_id] = request;
     return fork_id;
   }
 
@@ -55,6 +61,7 @@ class SimulatedPool {
            policy.GrantHosts(hosts, forks, waiting, TimePoint(step * 1s))) {
         StartClones(std::string(waiting[index].request->fork_id), grant);
       }
+      for (const Preemption& preemption : policy.GetPreemptions()) SuspendClone(preemption);
       std::erase_if(forks, [this](const auto& entry) {
         const auto& [fork_id, fork] = entry;
         clone_steps[fork.owner_uid] += std::ssize(fork.host_names);
@@ -80,8 +87,21 @@ class SimulatedPool {
   std::map<uint32_t, int64_t> clone_steps;  // By user.
   int start_count = 0;
   int cold_start_count = 0;
+  int suspension_count = 0;
+  std::string unresponsive_host_name;  // Its clone ignores preemptions.
 
  private:
+  void SuspendClone(const Preemption& preemption) {
+    if (preemption.host_name == unresponsive_host_name) return;
+    const std::string& fork_id = preemption.fork_id;
+    ASSERT_TRUE(jobs[fork_id].is_preemptible);
+    ASSERT_EQ(std::erase(forks[fork_id].host_names, preemption.host_name), 1);
+    ++suspension_count;
+    QueueRequest& request = requests[fork_id] = first_requests_[fork_id];
+    request.min_clone_count = 1;
+    request.max_clone_count -= forks[fork_id].host_names.size();
+  }
+
   void StartClones(const std::string& fork_id, const proto::HostGrant& grant) {
     QueueRequest& request = requests[fork_id];
     ASSERT_GE(grant.hosts_size(), request.min_clone_count);
@@ -102,7 +122,72 @@ class SimulatedPool {
   }
 
   const proto::Platform platform_ = DetectPlatform();
+  std::map<std::string, QueueRequest> first_requests_;  // By fork ID.
 };
+
+SimulatedPool::Job MakeMapJob(uint32_t uid, uint32_t clone_count, int priority = 0,
+                              int64_t work = INT32_MAX) {
+  return {.uid = uid,
+          .max_clone_count = clone_count,
+          .work = work,
+          .is_preemptible = true,
+          .priority = priority};
+}
+
+TEST(QueuePolicyTest, HigherPriorityPreemptsTheLowestOfItsUserUntilItEnds) {
+  SimulatedPool pool(4);
+  const std::string normal_id = pool.SubmitJob(MakeMapJob(1, 2));
+  const std::string low_id = pool.SubmitJob(MakeMapJob(1, 2, /*priority=*/-1));
+  pool.RunSteps(1);
+  const std::string high_id = pool.SubmitJob(MakeMapJob(1, 2, /*priority=*/1, /*work=*/10));
+  pool.RunSteps(2);
+  EXPECT_THAT(pool.forks[high_id].host_names, testing::SizeIs(2));
+  EXPECT_THAT(pool.forks[normal_id].host_names, testing::SizeIs(2));
+  pool.RunSteps(10);
+  EXPECT_THAT(pool.forks[low_id].host_names, testing::SizeIs(2));
+  EXPECT_EQ(pool.suspension_count, 2);
+}
+
+TEST(QueuePolicyTest, UsersPreemptUpToEqualSharesWhateverTheirPriorities) {
+  SimulatedPool pool(13);
+  for (uint32_t uid = 0; uid < 3; ++uid) {
+    pool.SubmitJob(MakeMapJob(uid, 13, /*priority=*/static_cast<int>(uid) - 1));
+    pool.RunSteps(20);
+  }
+  for (const auto& [fork_id, fork] : pool.forks) {
+    EXPECT_THAT(fork.host_names.size(), testing::AnyOf(4, 5));
+  }
+  EXPECT_EQ(pool.suspension_count, 6 + 4);
+}
+
+TEST(QueuePolicyTest, VictimThatDoesNotEndIsReplacedByAnother) {
+  for (const char* host_name : {"0", "1"}) {
+    SimulatedPool pool(2);
+    pool.unresponsive_host_name = host_name;
+    pool.SubmitJob(MakeMapJob(1, 2));
+    pool.RunSteps(1);
+    const std::string high_id = pool.SubmitJob(MakeMapJob(1, 1, /*priority=*/1));
+    pool.RunSteps(6);
+    EXPECT_THAT(pool.forks[high_id].host_names, testing::SizeIs(1));
+  }
+}
+
+TEST(QueuePolicyTest, PreemptingJobsNeitherStarveNorPreemptAFixedSizeFork) {
+  for (const uint32_t map_uid : {1, 2}) {
+    SimulatedPool pool(4);
+    const auto submit_map_jobs = [&](int count) {
+      for (int index = 0; index < count; ++index) {
+        pool.SubmitJob(MakeMapJob(map_uid, 1, /*priority=*/1, /*work=*/3 + index % 5));
+      }
+    };
+    submit_map_jobs(4);
+    pool.RunSteps(1);
+    const std::string wide_id = pool.SubmitJob({.uid = 1, .min_clone_count = 4, .work = 100});
+    submit_map_jobs(500);
+    pool.RunSteps(100);
+    EXPECT_GT(pool.jobs[wide_id].start_step, 0) << map_uid;
+  }
+}
 
 TEST(QueuePolicyTest, SmallForksFillAGapUntilTheyHaveBypassedAWideOneByItsWidth) {
   SimulatedPool pool(4);

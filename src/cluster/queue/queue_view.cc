@@ -23,17 +23,21 @@ void LogError(const absl::Status& status) {
 
 ForkOccupancy DescribeOccupancy(const ForkState& state) {
   const proto::ForkRecord& record = state.record;
-  ForkOccupancy fork{.owner_uid = record.owner_uid(),
-                     .is_committed = state.IsCommitted(),
-                     .placement = MakePlacementRequest(record),
-                     .is_elastic = record.is_elastic()};
+  ForkOccupancy fork{
+      .owner_uid = record.owner_uid(),
+      .is_committed = state.IsCommitted(),
+      .placement = MakePlacementRequest(record),
+      .is_elastic = record.is_elastic(),
+      .is_preemptible = record.is_preemptible() && record.source_loss_reason().empty(),
+      .priority = record.priority(),
+      .created_unix_us = record.created_unix_us()};
   if (IsListedServer(record, record.parent_host()))
     fork.parent_host_name = record.parent_host().name();
   if (state.has_coordinator) {
     fork.host_names = {record.preferred_host_names().begin(), record.preferred_host_names().end()};
   }
   for (const proto::MemberRecord& clone : std::span(state.members).subspan(1)) {
-    if (clone.has_exited() || IsServingNestedFork(clone)) continue;
+    if (clone.has_exited() || IsServingNestedFork(clone) || IsSuspended(record, clone)) continue;
     if (clone.has_host()) {
       fork.host_names.push_back(clone.host().name());
     } else if (clone.state() == proto::MemberRecord::RUNNING && state.has_coordinator) {

@@ -12,7 +12,9 @@ namespace {
 
 constexpr Duration kHostRetryDelay = 5s;
 // Bounds a user's processes if the estimate of the room is wrong, as for an image of unknown size.
-constexpr size_t kMaxWaitingControllers = 8;
+constexpr int kMaxWaitingControllers = 8;
+// The remainder of kMaxWaitingControllers is for the jobs that have free hosts.
+constexpr size_t kMaxControllersWithoutCapacity = 4;
 
 CloneDemand GetJobCloneDemand(const proto::JobRecord& record) {
   return {.core_count = record.demand().core_count(),
@@ -23,9 +25,12 @@ uint64_t CountRequestedCores(const proto::JobRecord& record) {
   return uint64_t{record.demand().clone_count()} * std::max(record.demand().core_count(), 1U);
 }
 
-bool HasSmallerClones(const proto::JobRecord& record, const proto::JobRecord& other) {
-  return record.demand().core_count() < other.demand().core_count() ||
-         record.demand().memory_bytes() < other.demand().memory_bytes();
+int GetPriority(const StoredJob& job) { return job.record.summary().priority(); }
+
+// The order among the jobs of one user.
+bool Precedes(const StoredJob& job, const StoredJob& other) {
+  if (GetPriority(job) != GetPriority(other)) return GetPriority(job) > GetPriority(other);
+  return job.GetJobId() < other.GetJobId();
 }
 
 }  // namespace
@@ -78,7 +83,6 @@ class JobScheduler::Pass {
     }
     for (Entry* entry : idle_entries) RecoverOrEnqueue(*entry);
     AdmitQueuedJobs();
-    AdmitBypassedJobs();
     return std::move(actions_);
   }
 
@@ -87,10 +91,9 @@ class JobScheduler::Pass {
 
   struct User {
     uint64_t core_count = 0;
-    size_t waiting_count = 0;  // Controllers without clones.
+    std::vector<const StoredJob*> waiting_jobs;  // Those with a controller and without clones.
     std::deque<Entry*> queue;
     std::set<size_t> blocked_demands;
-    Entry* first_blocked_entry = nullptr;
   };
 
   void SeparateRefusingHosts() {
@@ -137,7 +140,7 @@ class JobScheduler::Pass {
     User& user = users_[entry.owner_uid];
     user.core_count += CountRequestedCores(record);
     if (entry.job.has_controller && record.has_clones()) return;
-    ++user.waiting_count;
+    user.waiting_jobs.push_back(&entry.job);
     HostList hosts = ListFreeHosts(record, pool_.usage);
     hosts.resize(std::min<size_t>(hosts.size(), record.demand().clone_count()));
     for (const proto::HostRecord* host : hosts) {
@@ -235,19 +238,11 @@ class JobScheduler::Pass {
   // The user whose jobs have the fewest cores is next.
   void AdmitQueuedJobs() {
     for (auto& [uid, user] : users_) {
-      std::ranges::stable_sort(user.queue, std::greater(), [](const Entry* entry) {
-        return entry->job.record.summary().priority();
-      });
+      std::ranges::stable_sort(user.queue, std::greater(),
+                               [](const Entry* entry) { return GetPriority(entry->job); });
     }
     while (true) {
-      std::erase_if(users_, [this](const auto& item) {
-        const User& user = item.second;
-        if (!user.queue.empty()) return user.waiting_count >= kMaxWaitingControllers;
-        if (user.first_blocked_entry != nullptr && user.waiting_count == 0) {
-          blocked_entries_.push_back(user.first_blocked_entry);
-        }
-        return true;
-      });
+      std::erase_if(users_, [](const auto& item) { return item.second.queue.empty(); });
       if (users_.empty()) return;
       AdmitNextJob(std::ranges::min_element(users_, {}, [](const auto& item) {
                      return std::tie(item.second.core_count,
@@ -256,41 +251,35 @@ class JobScheduler::Pass {
     }
   }
 
+  // Whether `job` is the first of `user` that waits for the hosts of its --clone-hosts.
+  static bool IsFirstForItsHosts(const User& user, const StoredJob& job) {
+    size_t preceding_count = 0;
+    for (const StoredJob* other : user.waiting_jobs) {
+      if (!Precedes(*other, job)) continue;
+      if (other->record.demand().clone_hosts() == job.record.demand().clone_hosts()) return false;
+      ++preceding_count;
+    }
+    return preceding_count < kMaxControllersWithoutCapacity;
+  }
+
   void AdmitNextJob(User& user) {
     Entry& entry = *user.queue.front();
     user.queue.pop_front();
     if (user.blocked_demands.contains(entry.demand_hash)) return;
+    const auto has_no_lower_priority = [&](const StoredJob* other) {
+      return GetPriority(*other) >= GetPriority(entry.job);
+    };
+    if (std::ranges::count_if(user.waiting_jobs, has_no_lower_priority) >= kMaxWaitingControllers) {
+      return user.queue.clear();
+    }
     const proto::JobRecord& record = entry.job.record;
     const bool has_usable_host = !ListUsableHosts(record).empty();
     // The fork of a job that no idle host could hold fails, and names the cause.
     const bool can_start = has_usable_host && (!ListFreeHosts(record, pool_.usage).empty() ||
                                                ListFreeHosts(record, {}).empty());
-    if (!can_start) {
-      user.blocked_demands.insert(entry.demand_hash);
-      if (has_usable_host && user.first_blocked_entry == nullptr) user.first_blocked_entry = &entry;
-    }
-    // Queued forks and smaller jobs could take all room for ever. The queue of forks prevents that.
-    if (user.first_blocked_entry != nullptr && user.waiting_count == 0 &&
-        (can_start || pool_.has_queued_forks)) {
-      StartController(*user.first_blocked_entry);
-    }
-    if (!can_start) return;
-    StartController(entry);
-    admitted_entries_.push_back(&entry);
-  }
-
-  // The same for the smaller jobs of other users.
-  void AdmitBypassedJobs() {
-    scheduler_.has_job_waiting_for_room_ = false;
-    for (Entry* entry : blocked_entries_) {
-      const auto is_smaller = [entry](const Entry* other) {
-        return HasSmallerClones(other->job.record, entry->job.record);
-      };
-      if (std::ranges::any_of(admitted_entries_, is_smaller)) {
-        StartController(*entry);
-      } else {
-        scheduler_.has_job_waiting_for_room_ = true;
-      }
+    if (!can_start) user.blocked_demands.insert(entry.demand_hash);
+    if (can_start || (has_usable_host && IsFirstForItsHosts(user, entry.job))) {
+      StartController(entry);
     }
   }
 
@@ -301,8 +290,6 @@ class JobScheduler::Pass {
   std::map<std::string, size_t> controller_counts_;  // By host name.
   std::vector<proto::HostRecord> refusing_hosts_;    // They are not in pool_.
   std::map<uid_t, User> users_;
-  std::vector<Entry*> blocked_entries_;  // The first of each user without a waiting controller.
-  std::vector<const Entry*> admitted_entries_;
   std::vector<JobAction> actions_;
 };
 

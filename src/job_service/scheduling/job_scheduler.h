@@ -40,7 +40,6 @@ struct PoolSnapshot {
   std::vector<proto::HostRecord> hosts;  // The live ones.
   PoolUsage usage;
   int64_t now_unix_us = 0;
-  bool has_queued_forks = false;
   // After a stall of etcd, which ends all leases, healthy hosts are about to reclaim their jobs.
   bool has_recent_stall = false;
 };
@@ -55,6 +54,9 @@ std::string DescribeJobWait(const proto::JobRecord& record,
 
 // A sans-IO state machine that decides which host starts which controller, and when. Its actions
 // are conditional writes, so a stale view or a second scheduler only wastes time. Not thread-safe.
+//
+// It only bounds the number of controllers. Each user's next job gets one even in a full pool, so
+// that QueuePolicy alone decides on order, holds and preemption. See journal/admission-policy.md.
 class JobScheduler {
  public:
   // `record` is not final.
@@ -67,8 +69,6 @@ class JobScheduler {
   bool HasJobWithoutController() const;
 
   std::vector<JobAction> Poll(PoolSnapshot pool, TimePoint now);
-  // Whether the last Poll has left a job queued for lack of room.
-  bool HasJobWaitingForRoom() const { return has_job_waiting_for_room_; }
   void HandleFailure(const JobAction& action, TimePoint now);
   // Says that the daemon `host_name` starts no controller until it restarts.
   void HandleRefusal(const std::string& host_name, std::string reason) {
@@ -94,7 +94,6 @@ class JobScheduler {
   std::map<std::string, Entry> jobs_;                  // By ID, and so by age.
   std::map<std::string, TimePoint> host_retry_times_;  // Of the hosts that have failed a start.
   std::map<std::string, Refusal> refusals_;            // By host name.
-  bool has_job_waiting_for_room_ = false;
 };
 
 }  // namespace flockfork

@@ -56,33 +56,34 @@ TEST_F(JobSchedulerTest, PriorityOrdersOnlyTheJobsOfOneUser) {
   EXPECT_THAT(PollScheduler(), ElementsAre(2, 3, 1));
 }
 
-TEST_F(JobSchedulerTest, OneJobOfEachUserCompetesWithQueuedForks) {
+TEST_F(JobSchedulerTest, FirstJobOfEachUserEntersTheQueueOfForksOfAFullPool) {
   for (const char* name : {"host0", "host1", "host2"}) OccupyHost(name);
   for (int index = 0; index < 4; ++index) PutJob(MakeTestJob(index, 1000 + index / 2));
-  EXPECT_THAT(PollScheduler(), IsEmpty());
-  pool_.has_queued_forks = true;
   EXPECT_THAT(PollScheduler(), ElementsAre(0, 2));
   EXPECT_THAT(PollScheduler(), IsEmpty());
 }
 
-TEST_F(JobSchedulerTest, BypassedJobEntersTheQueueOfForks) {
-  for (const char* name : {"host0", "host1", "host2"}) OccupyHost(name, /*core_count=*/3);
+TEST_F(JobSchedulerTest, WaitingControllerBlocksNeitherHigherPrioritiesNorOtherHosts) {
+  for (const char* name : {"host0", "host1", "host2"}) OccupyHost(name);
   PutJob(MakeTestJob(0));
-  EXPECT_THAT(PollScheduler(), IsEmpty());
-  proto::JobRecord small_job = MakeTestJob(1);
-  small_job.mutable_demand()->set_core_count(1);
-  PutJob(small_job);
-  EXPECT_THAT(PollScheduler(), ElementsAre(0, 1));
+  ASSERT_THAT(PollScheduler(), ElementsAre(0));
+  for (int index = 1; index < 20; ++index) {
+    proto::JobRecord record = MakeTestJob(index);
+    if (index < 3) record.mutable_summary()->set_priority(1);
+    if (index > 3) record.mutable_demand()->set_clone_hosts(absl::StrCat("host[1-", index, "]"));
+    PutJob(record);
+  }
+  EXPECT_THAT(PollScheduler(), ElementsAre(1, 4, 5));
 }
 
-TEST_F(JobSchedulerTest, JobThatAnotherUserBypassesEntersTheQueueOfForks) {
+TEST_F(JobSchedulerTest, WaitingControllersOfYoungerJobsDoNotBlockAnOlderOne) {
   for (const char* name : {"host0", "host1", "host2"}) OccupyHost(name, /*core_count=*/3);
-  PutJob(MakeTestJob(0));
-  EXPECT_THAT(PollScheduler(), IsEmpty());
-  proto::JobRecord small_job = MakeTestJob(1, /*owner_uid=*/1001);
+  proto::JobRecord small_job = MakeTestJob(2);
   small_job.mutable_demand()->set_core_count(1);
-  PutJob(small_job);
-  EXPECT_THAT(PollScheduler(), ElementsAre(1, 0));
+  for (const proto::JobRecord& record : {MakeTestJob(0), MakeTestJob(1), small_job}) PutJob(record);
+  ASSERT_THAT(PollScheduler(), ElementsAre(0, 2));
+  scheduler_.RemoveJob(MakeTestJob(0).summary().job_id());
+  EXPECT_THAT(PollScheduler(), ElementsAre(1));
 }
 
 TEST_F(JobSchedulerTest, RetriesRotateOverTheHostsAfterABackoff) {

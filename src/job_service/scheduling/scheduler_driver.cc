@@ -9,7 +9,6 @@
 #include "job_service/records/job_fork.h"
 #include "job_service/records/job_store.h"
 #include "job_service/records/peer_check.h"
-#include "store/queue_store.h"
 
 namespace flockfork {
 namespace {
@@ -123,28 +122,13 @@ absl::Status SchedulerDriver::UpdateRole() {
 void SchedulerDriver::DropRole() {
   watch_.reset();
   scheduler_ = {};
-  has_published_waiting_job_.reset();
   const absl::MutexLock lock(&mutex_);
   watch_updates_.clear();
 }
 
 absl::Status SchedulerDriver::ResignRole() {
   DropRole();
-  return RunOperations(context_.etcd, {MakeDelete(kJobSchedulerKey), MakeDelete(kWaitingJobKey)},
-                       GetEtcdDeadline())
-      .status();
-}
-
-// Running jobs then give up their idle clones, as for a queued fork.
-absl::Status SchedulerDriver::PublishWaitingJob(bool has_waiting_job) {
-  if (std::exchange(has_published_waiting_job_, has_waiting_job) == has_waiting_job) {
-    return absl::OkStatus();
-  }
-  const etcd::Operation write =
-      has_waiting_job ? MakePut(kWaitingJobKey, "", role_lease_id_) : MakeDelete(kWaitingJobKey);
-  absl::Status status = RunOperations(context_.etcd, {write}, GetEtcdDeadline()).status();
-  if (!status.ok()) has_published_waiting_job_.reset();
-  return status;
+  return RunOperations(context_.etcd, {MakeDelete(kJobSchedulerKey)}, GetEtcdDeadline()).status();
 }
 
 // A transaction writes a record before its controller's key, which a snapshot has first.
@@ -192,8 +176,9 @@ absl::Status SchedulerDriver::ScheduleJobs() {
     standby_wake_time_ = Clock::now() + kStandbyWakeInterval;
     FF_RETURN_IF_ERROR(start_thread({}, [this] { return WakeStandbys(); }));
   }
-  if (!scheduler_.HasJobWithoutController()) return PublishWaitingJob(/*has_waiting_job=*/false);
-  if (Clock::now() < next_poll_time_) return absl::OkStatus();
+  if (Clock::now() < next_poll_time_ || !scheduler_.HasJobWithoutController()) {
+    return absl::OkStatus();
+  }
   const TimePoint start_time = Clock::now();
   FF_ASSIGN_OR_RETURN(PoolSnapshot pool, ReadPool());
   for (const JobAction& action : scheduler_.Poll(std::move(pool), Clock::now())) {
@@ -201,7 +186,7 @@ absl::Status SchedulerDriver::ScheduleJobs() {
   }
   // A large backlog takes at most a tenth of a core.
   next_poll_time_ = start_time + std::min<Duration>(10 * (Clock::now() - start_time), 500ms);
-  return PublishWaitingJob(scheduler_.HasJobWaitingForRoom());
+  return absl::OkStatus();
 }
 
 absl::StatusOr<PoolSnapshot> SchedulerDriver::ReadPool() const {
@@ -211,12 +196,6 @@ absl::StatusOr<PoolSnapshot> SchedulerDriver::ReadPool() const {
   PoolSnapshot pool{.usage = SumPoolUsage(activity.forks), .now_unix_us = GetUnixMicroseconds()};
   FF_ASSIGN_OR_RETURN(pool.hosts,
                       context_.hosts.GetLiveHosts(GetEtcdDeadline(), activity.drain_revision));
-  if (activity.has_queue) {
-    FF_ASSIGN_OR_RETURN(
-        const auto reads,
-        RunOperations(context_.etcd, {MakeCountRead(kQueuedForkPrefix)}, GetEtcdDeadline()));
-    pool.has_queued_forks = reads[0].range().count() > 0;
-  }
   // A stall before this daemon's start can have cost the other hosts their leases.
   const TimePoint stall_time = std::max(context_.registry.GetLastExpiryTime(), creation_time_);
   pool.has_recent_stall = !context_.registry.HasLease() || stall_time > Clock::now() - kLeaseTtl;

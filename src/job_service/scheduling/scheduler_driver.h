@@ -25,7 +25,6 @@ class SchedulerDriver {
   absl::Status UpdateRole();
   void DropRole();
   absl::Status ResignRole();
-  absl::Status PublishWaitingJob(bool has_waiting_job);
   void ApplyWatchUpdate(const WatchUpdate& update);
   absl::Status ScheduleJobs();
   absl::StatusOr<PoolSnapshot> ReadPool() const;
@@ -45,7 +44,6 @@ class SchedulerDriver {
   int64_t role_lease_id_ = 0;
   JobScheduler scheduler_;
   std::list<std::pair<JobAction, std::future<absl::Status>>> running_actions_;
-  std::optional<bool> has_published_waiting_job_;
   TimePoint next_candidacy_time_;
   TimePoint last_job_time_;
   TimePoint next_poll_time_;

@@ -12,6 +12,7 @@
 namespace flockfork {
 namespace {
 
+constexpr char kThreadName[] = "ff-fork-watcher";
 constexpr Duration kRetryInterval = 200ms;
 // Each query reads the whole queue, which can have thousands of forks.
 constexpr Duration kMinReasonInterval = 1s;
@@ -26,15 +27,21 @@ bool HasLostAllHosts(const proto::ForkDetails& fork) {
          std::none_of(fork.members().begin() + 1, fork.members().end(), is_placed);
 }
 
+std::string DescribeWait(const proto::ForkDetails& fork) {
+  if (!HasLostAllHosts(fork)) return "";
+  return std::ranges::any_of(fork.members(), &proto::MemberRecord::is_suspended)
+             ? "waiting for hosts, because other forks or a drain have preempted its clones"
+             : "waiting for hosts to replace the lost ones";
+}
+
 void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) {
   const proto::ForkRecord& record = fork.record();
   if (!progress.timeline.fork_end) progress.timeline.fork_end = Clock::now();
-  progress.fork = {
-      .queued_duration =
-          std::chrono::microseconds(record.admitted_unix_us() - record.created_unix_us()),
-      .start_latency = std::chrono::microseconds(record.start_us()),
-      .clone_count = record.clone_hosts_size(),
-      .wait_reason = HasLostAllHosts(fork) ? "waiting for hosts to replace the lost ones" : ""};
+  progress.fork = {.queued_duration = std::chrono::microseconds(record.admitted_unix_us() -
+                                                                record.created_unix_us()),
+                   .start_latency = std::chrono::microseconds(record.start_us()),
+                   .clone_count = record.clone_hosts_size(),
+                   .wait_reason = DescribeWait(fork)};
 }
 
 }  // namespace
@@ -45,6 +52,8 @@ void WatchForkRecord(const AdminClient& client, const std::string& fork_id, JobS
     if (IsKilledByRequest(fork.record())) return absl::CancelledError("the fork was killed");
     const uint32_t clone_count = fork.record().clone_hosts_size();
     if (clone_count == 0) return absl::OkStatus();
+    // A job that reads this one's output releases its idle hosts when it sees kQueuedThreadName.
+    pthread_setname_np(pthread_self(), HasLostAllHosts(fork) ? kQueuedThreadName : kThreadName);
     state.UpdateValue([&](JobProgress& progress) {
       if (progress.fork_id == fork_id) RecordCommittedFork(fork, progress);
     });

@@ -64,7 +64,12 @@ map_protocol::ForkCommand MakeForkCommand(const MapOptions& options,
   map_protocol::ForkParameters parameters{options.fork_options, options.fork_attributes,
                                           queue_address};
   // A standby could not save a job that loses its queue with the parent's host.
-  parameters.attributes.flags |= FF_FORK_ELASTIC | FF_FORK_NO_STANDBY;
+  parameters.attributes.flags |=
+      FF_FORK_ELASTIC | FF_FORK_NO_STANDBY | guest_protocol::kPreemptible;
+  if (const int priority = options.recorder->GetPriority(); priority != 0) {
+    parameters.attributes.flags |=
+        priority < 0 ? guest_protocol::kLowPriority : guest_protocol::kHighPriority;
+  }
   const std::string output_name = std::filesystem::path(options.output_path).filename();
   output_name.copy(parameters.label.data(), parameters.label.size() - 1);
   return {parameters, options.clone_hosts};

@@ -39,6 +39,7 @@ class JobRecorder {
   void StartMonitor(std::function<void()> on_kill);
 
   const std::string& GetJobId() const { return summary_.job_id(); }
+  int GetPriority() const { return summary_.priority(); }
   bool IsDetached() const { return epoch_ != 0; }
   uint64_t GetEpoch() const { return epoch_; }
   // For JobFileClient. All controllers of a job have the same.

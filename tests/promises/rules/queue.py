@@ -119,7 +119,8 @@ def check_fork_width(history: History) -> Iterator[object]:
 
 def _may_be_overtaken(history: History, older: Event, newer: Event) -> bool:
     """Whether `older` could not use the host that `newer` got, or may have failed a start then."""
-    host = newer["members"][0]["host"]
+    clone = newer["members"][0]
+    host = (*clone["earlier_attempts"], clone)[0]["host"]  # A later attempt can be on any host.
     if host == older["parent_host"] or host not in (older["clone_hosts"] or [host]):
         return True
     admission_time = parse_time(newer["admitted_at"])

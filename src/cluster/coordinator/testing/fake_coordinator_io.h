@@ -101,10 +101,11 @@ class FakeCoordinatorIo final : public CoordinatorIo {
       on_finish(task_demand, finish_time);
     });
   }
-  void RequestHosts(const PlacementRequest& /*placement*/, uint32_t count,
+  void RequestHosts(const PlacementRequest& placement, uint32_t count,
                     uint32_t /*failed_start_count*/) override {
     started_operations.emplace_back("request hosts");
     requested_host_count = count;
+    requested_placement = placement;
     grant.reset();
   }
   std::optional<proto::HostGrant> GetGrant() const override { return grant; }
@@ -195,6 +196,7 @@ class FakeCoordinatorIo final : public CoordinatorIo {
   RestartRequest last_restart;
   proto::ReadTaskDemandRequest last_demand_request;
   uint32_t requested_host_count = 0;
+  PlacementRequest requested_placement;
   bool has_waiting_restart = false;
   std::vector<std::string> occupied_host_names;
 

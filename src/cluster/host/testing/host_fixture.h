@@ -99,7 +99,7 @@ class HostServices {
                        [this](uint64_t) { on_memory_change_(); },
                        [] { return UINT64_MAX / 2; }};
   ParentHistory parent_history_;
-  ForkQueue queue_{store_.GetClient(), *registry_, hosts_};
+  ForkQueue queue_{store_.GetClient(), *registry_, hosts_, store_.GetChannels()};
   const ClusterContext context_{config_,          this_host_,      admission_, store_.GetChannels(),
                                 forks_,           hosts_,          *registry_, *data_directory_,
                                 host_.GetPager(), parent_history_, results_,   queue_};

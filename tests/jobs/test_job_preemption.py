@@ -1,0 +1,116 @@
+"""Jobs that take hosts from a job whose tasks cannot finish."""
+
+import os
+import re
+import signal
+
+import pytest
+from jobs.job_site import HOST_SETTINGS, open_job_site
+from local_pool import wait_until
+from promises.resources import list_snapshots
+
+INDEX_BYTES = 16 << 20
+
+
+@pytest.fixture(scope="module")
+def site(create_module_pool):
+    settings = HOST_SETTINGS | {"restart_timeout_seconds": 2}
+    with open_job_site(create_module_pool(4, settings=settings)) as job_site:
+        yield job_site
+
+
+def list_clone_hosts(site, fork_id):
+    members = site.pool.read_json("inspect", fork_id)["members"]
+    return sorted(member["host"] for member in members if member["host"])
+
+
+def start_attached_job(site, sample, clone_hosts, *arguments):
+    """Returns the command and the fork ID of a job whose parent runs on host0."""
+    options = ("--cores=1", f"--clone-hosts={clone_hosts}", "--", site.aligner_path, "{}")
+    process = site.start_map("host0", sample, *options, *arguments)
+    fork_id = site.wait_until_running(sample)["fork_id"]
+    wait_until(lambda: list_clone_hosts(site, fork_id))
+    return process, fork_id
+
+
+def read_sent_bytes(site):
+    text = site.run_command("metrics", "--host=host0").stdout
+    return float(re.findall(r"(?m)^flockfork_transport_sent_bytes_total (.*)", text)[0])
+
+
+def kill_snapshots(site):
+    for pid in list_snapshots(site.pool.get_daemon_pid("host0")):
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("options", [[], ["--detach"]])
+def test_higher_priority_suspends_the_only_clone_of_a_job(site, options):
+    host_options = ("--cores=1", "--clone-hosts=host2")
+    sample, gate_path = site.create_gated_sample(".bam")
+    job_id = site.submit_job(sample, *host_options)
+    fork_id = site.wait_until_running(sample)["fork_id"]
+    urgent_sample = site.create_sample()
+    result = site.run_map(urgent_sample, "--priority=high", *host_options, *options)
+    if options:
+        site.run_command("wait", result.stdout.strip())
+    assert urgent_sample.has_correct_output()
+    gate_path.unlink()
+    site.assert_job_succeeds(job_id, sample)
+    assert site.list_jobs(sample)[0]["fork_id"] == fork_id
+
+
+def test_suspended_job_ends_after_the_loss_of_its_snapshot(site):
+    site.run_command("drain", "host3")
+    sample, gate_path = site.create_gated_sample()
+    # The server's repair log would have all of a small image, and could restart the clone.
+    end_bytes = read_sent_bytes(site) + INDEX_BYTES
+    process, fork_id = start_attached_job(site, sample, "host2,host3", str(INDEX_BYTES))
+    wait_until(lambda: read_sent_bytes(site) >= end_bytes)
+    urgent_sample, urgent_gate_path = site.create_gated_sample()
+    job_id = site.submit_job(urgent_sample, "--priority=high", "--cores=1", "--clone-hosts=host2")
+    site.wait_until_running(urgent_sample)
+    assert list_clone_hosts(site, fork_id) == []
+    assert any("have preempted its clones" in line for line in process.stderr)
+    kill_snapshots(site)
+    site.run_command("drain", "host2", "--no-wait")  # It has cached a part of the image.
+    site.run_command("drain", "host3", "--cancel")
+    assert "no host could restart the clone" in process.communicate(timeout=90)[1]
+    for path in (gate_path, urgent_gate_path):
+        path.unlink()
+    site.run_command("drain", "host2", "--cancel")
+    site.assert_job_succeeds(job_id, urgent_sample)
+
+
+def test_job_without_its_snapshot_is_not_preempted(site):
+    sample, gate_path = site.create_gated_sample()
+    process, fork_id = start_attached_job(site, sample, "host2")
+    kill_snapshots(site)
+    wait_until(lambda: f"{fork_id} is no longer preemptible" in site.pool.read_daemon_log("host0"))
+    options = ("--priority=high", "--cores=1", "--clone-hosts=host2", "--queue-timeout-seconds=2")
+    assert "queue timeout" in site.run_map(site.create_sample(), *options, check=False).stderr
+    assert list_clone_hosts(site, fork_id) == ["host2"]
+    process.terminate()
+    gate_path.unlink()
+
+
+def test_other_user_preempts_up_to_an_equal_share(site):
+    options = ("--cores=1", "--clone-hosts=host2,host3")
+    program = ("--", site.aligner_path, "{}")
+    sample, gate_path = site.create_gated_sample(gated_indexes=range(20_000))
+    job_id = site.submit_job(sample, *options, clone_count=2)
+    fork_id = site.wait_until_running(sample)["fork_id"]
+    wait_until(lambda: list_clone_hosts(site, fork_id) == ["host2", "host3"])
+    other_sample, other_gate_path = site.create_gated_sample(gated_indexes=range(20_000))
+    other_job_id = site.submit_job(other_sample, *options, *program, clone_count=2, uid=61001)
+    other_fork_id = site.wait_until_running(other_sample)["fork_id"]
+    assert len(wait_until(lambda: list_clone_hosts(site, other_fork_id))) == 1
+    # A third user would not get a larger share than the one that it takes from.
+    third_options = (*options, "--priority=high", "--queue-timeout-seconds=2", *program)
+    result = site.run_map(site.create_sample(), *third_options, uid=61002, check=False)
+    assert "queue timeout" in result.stderr
+    assert [len(list_clone_hosts(site, name)) for name in (fork_id, other_fork_id)] == [1, 1]
+    other_gate_path.unlink()
+    site.assert_job_succeeds(other_job_id, other_sample)
+    wait_until(lambda: list_clone_hosts(site, fork_id) == ["host2", "host3"])
+    gate_path.unlink()
+    site.assert_job_succeeds(job_id, sample)
