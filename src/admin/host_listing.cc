@@ -145,7 +145,7 @@ absl::StatusOr<std::vector<proto::HostStatus>> DescribeHosts(EtcdClient& etcd,
                          replies[reference.name()].task_queue_count()));
     if (known_host.record.is_draining()) {
       FF_ASSIGN_OR_RETURN(const size_t replica_count, CountHostReplicas(etcd, reference.name()));
-      host.set_replica_count(replica_count);
+      host.set_replica_count(replica_count + replies[reference.name()].job_file_count());
       if (host.is_up() && host.served_fork_count() == 0) {
         FF_ASSIGN_OR_RETURN(const size_t job_count, CountDependentJobs(etcd, reference, forks));
         host.set_served_fork_count(job_count);

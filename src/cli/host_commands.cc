@@ -155,6 +155,7 @@ absl::Status DrainHost(const HostArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
   if (arguments.should_cancel) return client.ChangeHost(Request::RESUME_HOST, arguments.host_name);
   FF_RETURN_IF_ERROR(client.ChangeHost(Request::DRAIN_HOST, arguments.host_name));
+  // Its listing of hosts also announces the drain to the host, which then leaves its jobs.
   WarnOfDependentParents(client, arguments.host_name);
   if (arguments.should_not_wait) return absl::OkStatus();
   return WaitUntilDrained(client, arguments.host_name);

@@ -24,6 +24,7 @@
 #include "cluster/resources/host_cgroups.h"
 #include "daemon/container_socket.h"
 #include "daemon/guest_session.h"
+#include "daemon/host_drainer.h"
 #include "daemon/pager_setup.h"
 #include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
@@ -225,9 +226,10 @@ absl::Status RunDaemon(const DaemonConfig& config) {
   TimelineRecorder recorder(*etcd, this_host.incarnation());
   TaskService tasks(context, table, recorder);
   PreemptionService preemption(tasks);
+  HostDrainer drainer(context, table, tasks, job_files.GetHandover());
   ControlService control(context, table, StartSlurmEnforcement(context, table),
                          std::bind_front(&TaskService::ReadDemand, &tasks),
-                         std::bind_front(&TaskService::CountUsedQueues, &tasks));
+                         std::bind_front(&HostDrainer::HandleAnnouncement, &drainer));
   ParentService parents(this_host.incarnation(), [&](uid_t uid, pid_t pid) {
     return CountWarmHosts(context, uid, pid).value_or(0);
   });

@@ -82,6 +82,28 @@ TEST_F(JobFileTest, ReportsRemovedAndTruncatedFilesAndStoppedHosts) {
   EXPECT_TRUE(WaitUntil([&] { return absl::IsDataLoss(client_.ReadFile(name).status()); }));
 }
 
+TEST_F(JobFileTest, ImportedFileHasTheContentOfTheExportedOne) {
+  const std::string content = std::string(3 << 20, 'x') + "end";
+  proto::JobFileName name = WriteFile("b", content);
+  ASSERT_OK(WriteFully(GetValue(MakeClient("b").OpenFile(kMaxReservedJobFileId)).fd.Get(),
+                       std::as_bytes(std::span(content))));
+  const std::vector<JobFileStore::StoredFile> files = pool_.GetStore("b")->ListFiles();
+  ASSERT_THAT(files, testing::SizeIs(1));
+  const auto copy_file = [&](uint64_t min_free_disk_bytes) {
+    return pool_.GetStore("b")->ExportFile(files[0], [&](const proto::JobFileChunk& chunk) {
+      return pool_.GetStore("c")->ImportChunk(chunk, min_free_disk_bytes, Clock::now());
+    });
+  };
+  EXPECT_TRUE(absl::IsResourceExhausted(copy_file(uint64_t{1} << 62)));
+  ASSERT_OK(copy_file(0));
+  name.set_host("c");
+  EXPECT_TRUE(GetValue(client_.ReadFile(name)) == content);
+
+  proto::JobFileChunk chunk;
+  chunk.set_job_name("..");
+  EXPECT_TRUE(absl::IsInvalidArgument(pool_.GetStore("c")->ImportChunk(chunk, 0, Clock::now())));
+}
+
 TEST_F(JobFileTest, StopRequestEndsARead) {
   const proto::JobFileName name = WriteFile("b", "text");
   pool_.StopHost("b");

@@ -1,6 +1,7 @@
 #include "job_files/job_file_store.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
@@ -211,6 +212,70 @@ void JobFileStore::DeleteExpiredJobs(TimePoint now) {
   }
   lock.Release();
   for (JobMap::node_type& job : expired_jobs) DeleteJob(std::move(job));
+}
+
+std::vector<JobFileStore::StoredFile> JobFileStore::ListFiles() const {
+  const auto list_paths = [](const std::filesystem::path& directory) {
+    std::vector<std::filesystem::path> paths;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+    return paths;
+  };
+  std::vector<StoredFile> files;
+  for (const std::filesystem::path& job_path : list_paths(directory_)) {
+    for (const std::filesystem::path& path : list_paths(job_path)) {
+      uint64_t file_id = 0;
+      struct stat status {};
+      if (absl::SimpleHexAtoi(path.filename().string(), &file_id) &&
+          file_id > kMaxReservedJobFileId && stat(path.c_str(), &status) == 0 &&
+          status.st_size > 0) {
+        files.push_back({job_path.filename(), file_id, static_cast<uint64_t>(status.st_size),
+                         status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec});
+      }
+    }
+  }
+  return files;
+}
+
+absl::Status JobFileStore::ExportFile(
+    const StoredFile& file,
+    const std::function<absl::Status(const proto::JobFileChunk&)>& send_chunk) const {
+  constexpr uint64_t kChunkBytes = 2 << 20;
+  const UniqueFd fd(open(GetFilePath(file.job_name, file.file_id).c_str(), O_RDONLY | O_CLOEXEC));
+  proto::JobFileChunk chunk;
+  chunk.set_job_name(file.job_name);
+  chunk.set_file_id(file.file_id);
+  for (uint64_t offset = 0; offset < file.size_bytes; offset += kChunkBytes) {
+    std::string& data = *chunk.mutable_data();
+    data.resize(std::min(kChunkBytes, file.size_bytes - offset));
+    const auto byte_count = ReadFullyAt(fd.Get(), offset, std::as_writable_bytes(std::span(data)));
+    if (byte_count.value_or(0) < data.size()) break;
+    chunk.set_offset(offset);
+    FF_RETURN_IF_ERROR(send_chunk(chunk));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status JobFileStore::ImportChunk(const proto::JobFileChunk& chunk,
+                                       uint64_t min_free_disk_bytes, TimePoint now) {
+  if (chunk.job_name().empty() ||
+      chunk.job_name().find_first_not_of("0123456789abcdef-") != std::string::npos) {
+    return absl::InvalidArgumentError("the chunk's job_name is malformed");
+  }
+  FF_ASSIGN_OR_RETURN(const UniqueFd fd, OpenFile(chunk.job_name(), chunk.file_id(), now));
+  std::error_code error;
+  const std::string& data = chunk.data();
+  if (std::filesystem::space(directory_, error).available < min_free_disk_bytes + data.size()) {
+    return absl::ResourceExhaustedError("data_directory has reached min_free_disk_bytes");
+  }
+  if (pwrite(fd.Get(), data.data(), data.size(), static_cast<off_t>(chunk.offset())) !=
+      std::ssize(data)) {
+    return absl::ResourceExhaustedError("cannot write a job's file in data_directory");
+  }
+  return absl::OkStatus();
 }
 
 void JobFileStore::DeleteJob(JobMap::node_type job) const {

@@ -3,8 +3,10 @@
 #include <absl/synchronization/mutex.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "base/status.h"
 #include "base/unique_fd.h"
@@ -17,6 +19,15 @@ namespace flockfork {
 // request but its owner_uid. Thread-safe.
 class JobFileStore {
  public:
+  struct StoredFile {
+    std::string job_name;
+    uint64_t file_id = 0;
+    uint64_t size_bytes = 0;
+    int64_t modified_unix_ns = 0;
+
+    auto operator<=>(const StoredFile&) const = default;
+  };
+
   // The jobs that `directory` already has get kDefaultJobFileLifetime.
   JobFileStore(std::filesystem::path directory, TimePoint now);
 
@@ -24,6 +35,15 @@ class JobFileStore {
   absl::Status RunOperation(const proto::JobFileRequest& request, TimePoint now,
                             proto::JobFileReply& reply, UniqueFd& fd);
   void DeleteExpiredJobs(TimePoint now);
+
+  // Omits the files that are empty, published or reserved.
+  std::vector<StoredFile> ListFiles() const;
+  // Passes the content of `file` to `send_chunk`. Skips what is deleted or unreadable.
+  absl::Status ExportFile(
+      const StoredFile& file,
+      const std::function<absl::Status(const proto::JobFileChunk&)>& send_chunk) const;
+  absl::Status ImportChunk(const proto::JobFileChunk& chunk, uint64_t min_free_disk_bytes,
+                           TimePoint now);
 
  private:
   using SharedFd = std::shared_ptr<const UniqueFd>;

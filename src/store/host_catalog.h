@@ -10,6 +10,12 @@
 
 namespace flockfork {
 
+// By draining host: the hosts that have copies of its job files. Only a hint for readers.
+inline constexpr char kSuccessorPrefix[] = "/flockfork/successors/";
+
+// `value` is that of a key with kSuccessorPrefix.
+std::vector<std::string> DecodeSuccessors(const std::string& value);
+
 struct KnownHost {
   proto::HostRecord record;  // Of the last run if the host is down.
   bool is_up = false;
@@ -38,8 +44,15 @@ class HostCatalog {
   absl::StatusOr<bool> IsDraining(const std::string& host_name, TimePoint deadline);
   // Returns a comparison that fails once a drain of the host has started, or Aborted if one has.
   absl::StatusOr<etcd::Comparison> RequireNoDrain(const std::string& host_name, TimePoint deadline);
-  // Works whether the host is up or down.
+  // Works whether the host is up or down. A change also deletes the host's list of successors.
   absl::Status SetDraining(const std::string& host_name, bool is_draining, TimePoint deadline);
+
+  // See kSuccessorPrefix.
+  absl::StatusOr<std::vector<std::string>> ReadSuccessors(const std::string& host_name,
+                                                          TimePoint deadline);
+  // Returns Aborted unless `host_name` is draining. The entry outlasts ForgetHost.
+  absl::Status SetSuccessors(const std::string& host_name,
+                             const std::vector<std::string>& successor_names, TimePoint deadline);
   // Removes a host that is down from the listing.
   absl::Status ForgetHost(const std::string& host_name, TimePoint deadline);
 

@@ -207,8 +207,8 @@ grpc::Status ControlService::AnnounceDrain(grpc::ServerContext* /*call*/,
                                            const proto::AnnounceDrainRequest* /*request*/,
                                            proto::AnnounceDrainReply* reply) {
   ++drain_announcement_count_;
-  reply->set_task_queue_count(count_task_queues_());
   reply->set_clone_count(context_.admission.GetUsage().clone_count);
+  handle_drain_(*reply);  // Afterwards, so that it finds the last files of a clone that has ended.
   for (const auto& participant : table_.ListForks()) {
     if (participant->HasUnreadResult()) reply->add_unread_fork_ids(participant->GetForkId());
   }

@@ -12,14 +12,16 @@ class ControlService final : public proto::Control::Service {
   // `start_time` is that of the fork.
   using OwnerCheck = std::function<absl::Status(uid_t, TimePoint start_time, TimePoint deadline)>;
   using DemandReader = std::function<proto::TaskDemand(const proto::ReadTaskDemandRequest&)>;
+  // Starts to vacate this host, and adds the work that remains to the reply.
+  using DrainHandler = std::function<void(proto::AnnounceDrainReply&)>;
 
   ControlService(const ClusterContext& context, ForkTable& table, OwnerCheck check_owner,
-                 DemandReader read_demand, std::function<size_t()> count_task_queues)
+                 DemandReader read_demand, DrainHandler handle_drain)
       : context_(context),
         table_(table),
         check_owner_(std::move(check_owner)),
         read_demand_(std::move(read_demand)),
-        count_task_queues_(std::move(count_task_queues)) {}
+        handle_drain_(std::move(handle_drain)) {}
 
   grpc::Status ReserveClone(grpc::ServerContext* call, const proto::ReserveCloneRequest* request,
                             proto::ReserveCloneReply* reply) override;
@@ -74,7 +76,7 @@ class ControlService final : public proto::Control::Service {
   ForkTable& table_;
   const OwnerCheck check_owner_;
   const DemandReader read_demand_;
-  const std::function<size_t()> count_task_queues_;
+  const DrainHandler handle_drain_;
   std::atomic<uint64_t> drain_announcement_count_ = 0;  // Since the flag was last found unset.
 };
 

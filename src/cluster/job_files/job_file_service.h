@@ -11,6 +11,7 @@ class Service;
 namespace flockfork {
 
 class ForkTable;
+class JobFileHandover;
 struct ClusterContext;
 
 // Keeps this host's job files, and relays its guests' operations to the other hosts. Thread-safe.
@@ -22,6 +23,7 @@ class JobFileService {
   // Works as ServeJobFileConnection.
   void ServeConnection(int socket_fd, uid_t uid);
 
+  JobFileHandover& GetHandover();
   grpc::Service& GetRpcService();
 
  private:

@@ -43,7 +43,7 @@ class LaunchHost : public HostServices {
   ForkTable table_{context_};
   ControlService service_{context_, table_,
                           [](uid_t, TimePoint, TimePoint) { return absl::OkStatus(); },
-                          [](const auto&) { return proto::TaskDemand(); }, [] { return 0; }};
+                          [](const auto&) { return proto::TaskDemand(); }, [](auto&) {}};
   const std::unique_ptr<ControlPort> port_ =
       GetValue(ControlPort::Open(context_.channels, this_host_.address(), this_host_.control_port(),
                                  {&service_}, [](UniqueFd) {}));
