@@ -1,5 +1,6 @@
 # `cmake --build BUILD --target package` writes BUILD/flockfork_VERSION_amd64.deb.
 install(FILES flockfork-store.service flockforkd.service DESTINATION lib/systemd/system)
+install(FILES prometheus-alerts.yml DESTINATION share/flockfork)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/flockfork)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
   DESTINATION share/doc/flockfork)

@@ -16,12 +16,14 @@ prometheus::Registry& GetRegistry() {
   return *registry;
 }
 
+template <typename Builder>
+auto& AddFamily(Builder builder, const char* name, const char* help) {
+  return builder.Name(absl::StrCat("flockfork_", name)).Help(help).Register(GetRegistry());
+}
+
 template <typename Builder, typename... Arguments>
 auto& AddMetric(Builder builder, const char* name, const char* help, Arguments... arguments) {
-  return builder.Name(absl::StrCat("flockfork_", name))
-      .Help(help)
-      .Register(GetRegistry())
-      .Add({}, arguments...);
+  return AddFamily(builder, name, help).Add({}, arguments...);
 }
 
 prometheus::Counter& AddCounter(const char* name, const char* help) {
@@ -32,6 +34,25 @@ prometheus::Histogram& AddDurationHistogram(const char* name, const char* help) 
   return AddMetric(prometheus::BuildHistogram(), name, help,
                    prometheus::Histogram::BucketBoundaries{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.3,
                                                            0.5, 1, 2.5, 5});
+}
+
+prometheus::Gauge& AddGauge(const char* name, const char* help) {
+  return AddMetric(prometheus::BuildGauge(), name, help);
+}
+
+prometheus::Histogram& AddWaitHistogram(const char* name, const char* help) {
+  return AddMetric(
+      prometheus::BuildHistogram(), name, help,
+      prometheus::Histogram::BucketBoundaries{0.1, 0.3, 1, 3, 10, 30, 100, 300, 1000, 3600, 14400});
+}
+
+prometheus::Family<prometheus::Counter>& AddOutcomeCounters(const char* name, const char* help) {
+  auto& family = AddFamily(prometheus::BuildCounter(), name, help);
+  // Prometheus sees no increase in a series that starts at 1.
+  for (const char* state : {"succeeded", "failed", "killed", "unknown"}) {
+    family.Add({{"state", state}});
+  }
+  return family;
 }
 
 class Collector : public prometheus::Collectable {
@@ -76,8 +97,7 @@ Metrics& GetMetrics() {
       .clone_restarts = AddCounter("clone_restarts_total", "Attempts started after a failure."),
       .coordinator_takeovers =
           AddCounter("coordinator_takeovers_total", "Forks whose coordination moved here."),
-      .running_clones =
-          AddMetric(prometheus::BuildGauge(), "running_clones", "Clones on this host."),
+      .running_clones = AddGauge("running_clones", "Clones on this host."),
       .stored_result_bytes =
           AddCounter("stored_result_bytes_total", "Result bytes fsynced on this host."),
       .corrupt_replicas =
@@ -89,6 +109,22 @@ Metrics& GetMetrics() {
       .expired_forks = AddCounter("expired_forks_total", "Forks removed by the retention rule."),
       .quarantined_files =
           AddCounter("quarantined_files_total", "Files that the ledger does not account for."),
+      .queued_forks =
+          AddGauge("queued_forks", "Forks of this host that wait for their first hosts."),
+      .fork_wait_seconds =
+          AddWaitHistogram("fork_wait_seconds", "Time from a call of ff_fork until its admission."),
+      .queued_jobs =
+          AddGauge("queued_jobs", "The pool's queued jobs. 0 except on the scheduling host."),
+      .running_jobs =
+          AddGauge("running_jobs", "The pool's running jobs. 0 except on the scheduling host."),
+      .longest_job_wait_seconds =
+          AddGauge("longest_job_wait_seconds", "Age of the oldest of queued_jobs."),
+      .job_wait_seconds = AddWaitHistogram("job_wait_seconds",
+                                           "Time from a job's submission until its first clone."),
+      .finished_jobs =
+          AddOutcomeCounters("finished_jobs_total", "Jobs whose end this host has recorded."),
+      .clone_cpu_seconds = AddFamily(prometheus::BuildCounter(), "clone_cpu_seconds_total",
+                                     "CPU time of the ended clones on this host, by owner."),
   };
   return metrics;
 }

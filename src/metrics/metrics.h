@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 #include <prometheus/counter.h>
+#include <prometheus/family.h>
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/metric_family.h>
@@ -31,6 +32,14 @@ struct Metrics {
   prometheus::Counter& lease_expiries;
   prometheus::Counter& expired_forks;
   prometheus::Counter& quarantined_files;
+  prometheus::Gauge& queued_forks;
+  prometheus::Histogram& fork_wait_seconds;
+  prometheus::Gauge& queued_jobs;
+  prometheus::Gauge& running_jobs;
+  prometheus::Gauge& longest_job_wait_seconds;
+  prometheus::Histogram& job_wait_seconds;
+  prometheus::Family<prometheus::Counter>& finished_jobs;      // By "state".
+  prometheus::Family<prometheus::Counter>& clone_cpu_seconds;  // By "uid".
 };
 
 // For example: GetMetrics().clone_restarts.Increment().

@@ -153,7 +153,10 @@ std::shared_ptr<void> CloneAttempt::WaitAndRecordExit(const std::function<void()
   AttemptOutcome outcome = WaitForOutcome();
   if (outcome.is_retriable)
     outcome.failure_reason = process_->ExplainFailure(outcome.failure_reason);
-  MeasureUsage();
+  const uid_t owner_uid = GetMember()->GetView().GetState()->record.owner_uid();
+  GetMetrics()
+      .clone_cpu_seconds.Add({{"uid", absl::StrCat(owner_uid)}})
+      .Increment(static_cast<double>(MeasureUsage().cpu_us()) / 1e6);
   task_processes_.KillProcesses();
   GetMember()->CancelCommit();
   if (outcome.is_source_timeout) {

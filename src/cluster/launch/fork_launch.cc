@@ -337,6 +337,7 @@ void ForkLaunch::StartCoordinator(ForkState state) {
       ->AdoptFork({std::move(state), image_, captured_image_->source_hold, admission_time_});
 
   GetMetrics().forks_committed.Increment();
+  GetMetrics().fork_wait_seconds.Observe(ToSeconds(admission_time_ - request_.call_time));
   GetMetrics().pause_seconds.Observe(static_cast<double>(record_.pause_us()) / 1e6);
   RecordStep("committed");
   spdlog::info(

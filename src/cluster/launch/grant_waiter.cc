@@ -1,6 +1,9 @@
 #include "cluster/launch/grant_waiter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/status.h"
+#include "metrics/metrics.h"
 
 namespace flockfork {
 namespace {
@@ -26,6 +29,8 @@ absl::StatusOr<proto::HostGrant> GrantWaiter::WaitForGrant(
   FF_RETURN_IF_ERROR(check());
   request.failed_start_count = grant_count_++;
   ticket_ = queue_.EnqueueRequest(request, [this] { wake_event_.Notify(); });
+  GetMetrics().queued_forks.Increment();
+  const absl::Cleanup leave_queue = [] { GetMetrics().queued_forks.Decrement(); };
   while (true) {
     wake_event_.WaitUntil(std::min(deadline, Clock::now() + kCheckInterval));
     FF_RETURN_IF_ERROR(CheckRecord());

@@ -1,7 +1,9 @@
 #include "job_service/records/job_store.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include "metrics/metrics.h"
 #include "protocol/job_id.h"
 #include "store/image_catalog.h"
 
@@ -39,6 +41,16 @@ etcd::TxnRequest MakeWrite(const StoredJob& previous, const StoredJob& job, int6
     *request.add_on_success() = MakeDelete(GetJobKeyIndexKey(summary));
   }
   return request;
+}
+
+void CountTransition(const proto::JobSummary& previous, const proto::JobSummary& current) {
+  if (previous.started_unix_us() == 0 && current.started_unix_us() != 0) {
+    const int64_t wait_us = current.started_unix_us() - current.submitted_unix_us();
+    GetMetrics().job_wait_seconds.Observe(static_cast<double>(std::max<int64_t>(wait_us, 0)) / 1e6);
+  }
+  if (current.state() == previous.state() || !IsFinalJobState(current.state())) return;
+  const std::string state = absl::AsciiStrToLower(proto::JobSummary::State_Name(current.state()));
+  GetMetrics().finished_jobs.Add({{"state", state}}).Increment();
 }
 
 }  // namespace
@@ -140,7 +152,9 @@ absl::StatusOr<StoredJob> JobStore::UpdateJob(const std::string& job_id, int64_t
     FF_ASSIGN_OR_RETURN(const auto result,
                         etcd_.RunTransaction(MakeWrite(previous, job, lease_id), deadline));
     job.revision = result.response.header().revision();
-    if (result.response.succeeded()) return job;
+    if (!result.response.succeeded()) continue;
+    CountTransition(previous.record.summary(), job.record.summary());
+    return job;
   }
 }
 

@@ -307,6 +307,19 @@ void JobScheduler::SetController(const std::string& job_id, bool has_controller,
   item->second.change_time = now;
 }
 
+JobCounts JobScheduler::CountJobs(int64_t now_unix_us) const {
+  JobCounts counts;
+  for (const auto& [job_id, entry] : jobs_) {
+    const proto::JobSummary& summary = entry.job.record.summary();
+    if (summary.state() != proto::JobSummary::QUEUED) continue;
+    ++counts.queued_count;
+    counts.longest_wait_us =
+        std::max(counts.longest_wait_us, now_unix_us - summary.submitted_unix_us());
+  }
+  counts.running_count = jobs_.size() - counts.queued_count;
+  return counts;
+}
+
 bool JobScheduler::HasJobWithoutController() const {
   return std::ranges::any_of(jobs_,
                              [](const auto& item) { return !item.second.job.has_controller; });

@@ -52,6 +52,12 @@ std::vector<const proto::HostRecord*> FilterUsableHosts(const proto::JobRecord& 
 std::string DescribeJobWait(const proto::JobRecord& record,
                             std::span<const proto::HostRecord> hosts);
 
+struct JobCounts {
+  size_t queued_count = 0;
+  size_t running_count = 0;
+  int64_t longest_wait_us = 0;  // Among the queued jobs.
+};
+
 // A sans-IO state machine that decides which host starts which controller, and when. Its actions
 // are conditional writes, so a stale view or a second scheduler only wastes time. Not thread-safe.
 //
@@ -65,6 +71,7 @@ class JobScheduler {
   void SetController(const std::string& job_id, bool has_controller, TimePoint now);
   void RemoveJob(const std::string& job_id) { jobs_.erase(job_id); }
   bool HasJobs() const { return !jobs_.empty(); }
+  JobCounts CountJobs(int64_t now_unix_us) const;
   // If false, Poll returns no action.
   bool HasJobWithoutController() const;
 

@@ -9,6 +9,7 @@
 #include "job_service/records/job_fork.h"
 #include "job_service/records/job_store.h"
 #include "job_service/records/peer_check.h"
+#include "metrics/metrics.h"
 
 namespace flockfork {
 namespace {
@@ -26,6 +27,12 @@ constexpr Duration kIsolationTimeout = 8s;
 constexpr Duration kResignationDuration = 15s;
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kProbeTimeout = 400ms;
+
+void ExportJobCounts(const JobCounts& counts) {
+  GetMetrics().queued_jobs.Set(static_cast<double>(counts.queued_count));
+  GetMetrics().running_jobs.Set(static_cast<double>(counts.running_count));
+  GetMetrics().longest_job_wait_seconds.Set(static_cast<double>(counts.longest_wait_us) / 1e6);
+}
 
 absl::Status FailJob(const HostContext& context, const JobAction& action) {
   const ReplicatedFiles files(context);
@@ -122,6 +129,7 @@ absl::Status SchedulerDriver::UpdateRole() {
 void SchedulerDriver::DropRole() {
   watch_.reset();
   scheduler_ = {};
+  ExportJobCounts({});
   const absl::MutexLock lock(&mutex_);
   watch_updates_.clear();
 }
@@ -174,6 +182,7 @@ absl::Status SchedulerDriver::ScheduleJobs() {
   };
   if (scheduler_.HasJobs() && Clock::now() >= standby_wake_time_) {
     standby_wake_time_ = Clock::now() + kStandbyWakeInterval;
+    ExportJobCounts(scheduler_.CountJobs(GetUnixMicroseconds()));
     FF_RETURN_IF_ERROR(start_thread({}, [this] { return WakeStandbys(); }));
   }
   if (Clock::now() < next_poll_time_ || !scheduler_.HasJobWithoutController()) {
