@@ -11,3 +11,5 @@ Found by a tester (a model), area `core`.
 **Cost.** Behind a backlog of detached jobs, running jobs size themselves as on a contended pool.
 
 **Test.** `test_idle_clones_give_way_to_a_detached_job`.
+
+The key was later replaced by that simpler design: see [one admission policy](../admission-policy.md).

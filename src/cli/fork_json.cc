@@ -50,6 +50,7 @@ Json DescribeClone(int clone_id, const proto::MemberRecord& clone) {
                                 {"started_at", FormatTime(attempt.started_unix_us())},
                                 {"ended_at", FormatTime(attempt.ended_unix_us())}});
     AddUsage(attempt, earlier_attempts.back());
+    if (attempt.is_suspension()) earlier_attempts.back()["state"] = "suspended";
     if (attempt.omitted_successor_count() > 0) {
       earlier_attempts.back()["omitted_successor_count"] = attempt.omitted_successor_count();
     }

@@ -183,7 +183,7 @@ void AddSubmissionOptions(CLI::App& command, MapArguments& arguments) {
           [&arguments, priorities](const std::string& name) {
             arguments.priority = priorities.at(name);
           },
-          "The order among your queued detached jobs")
+          "The order among your jobs. A higher one takes hosts from your running jobs")
       ->default_str("normal")
       ->check(CLI::IsMember(priorities));
 }

@@ -1,10 +1,9 @@
 #include "store/host_catalog.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <openssl/sha.h>
 
 #include <map>
@@ -189,14 +188,15 @@ std::vector<std::string> DecodeSuccessors(const std::string& value) {
 }
 
 absl::StatusOr<std::vector<std::string>> HostCatalog::ReadSuccessors(const std::string& host_name,
-                                                       TimePoint deadline) {
+                                                                     TimePoint deadline) {
   FF_ASSIGN_OR_RETURN(const etcd::RangeResponse range,
                       etcd_.ReadRange(MakeKeyRead(kSuccessorPrefix + host_name), deadline));
   return DecodeSuccessors(range.entries().empty() ? "" : range.entries(0).value());
 }
 
 absl::Status HostCatalog::SetSuccessors(const std::string& host_name,
-                                       const std::vector<std::string>& successor_names, TimePoint deadline) {
+                                        const std::vector<std::string>& successor_names,
+                                        TimePoint deadline) {
   constexpr std::chrono::hours kSuccessorTtl(24);  // For the jobs that ran during the drain.
   FF_ASSIGN_OR_RETURN(const HostEntries entries, ReadHost(host_name, deadline));
   if (entries.known.mod_revision() == 0) return MakeHostNotFoundError(host_name);
@@ -204,7 +204,8 @@ absl::Status HostCatalog::SetSuccessors(const std::string& host_name,
   if (!record.is_draining()) return absl::AbortedError("the host is not draining");
   FF_ASSIGN_OR_RETURN(const int64_t lease_id, etcd_.GrantLease(kSuccessorTtl, deadline));
   etcd::TxnRequest request = entries.StartUpdate(host_name);
-  *request.add_on_success() = MakePut(kSuccessorPrefix + host_name, absl::StrJoin(successor_names, ","), lease_id);
+  *request.add_on_success() =
+      MakePut(kSuccessorPrefix + host_name, absl::StrJoin(successor_names, ","), lease_id);
   FF_ASSIGN_OR_RETURN(const auto result, etcd_.RunTransaction(request, deadline));
   return result.response.succeeded() ? absl::OkStatus()
                                      : absl::AbortedError("the host's record has changed");

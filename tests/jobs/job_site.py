@@ -56,6 +56,14 @@ class JobSite:
         gate_path.touch()
         return self.create_sample(suffix, f"wait {gate_path}", gated_indexes), gate_path
 
+    def create_single_run_sample(self, suffix: str) -> tuple[Sample, Path, Path]:
+        """Returns a gated sample, its gate, and a path without which its first task fails."""
+        sample, gate_path = self.create_gated_sample(suffix, gated_indexes=[19_999])
+        check_path = gate_path.with_suffix(".check")
+        check_path.write_text("y")
+        commands = {0: f"check {check_path}", 19_999: f"wait {gate_path}"}
+        return Sample(sample.output_path, 20_000, commands), gate_path, check_path
+
     def format_map_arguments(
         self, sample: Sample, *options: Argument, clone_count: int = 1
     ) -> list[Argument]:

@@ -46,9 +46,11 @@ def kill_snapshots(site):
 @pytest.mark.parametrize("options", [[], ["--detach"]])
 def test_higher_priority_suspends_the_only_clone_of_a_job(site, options):
     host_options = ("--cores=1", "--clone-hosts=host2")
-    sample, gate_path = site.create_gated_sample(".bam")
-    job_id = site.submit_job(sample, *host_options)
+    sample, gate_path, check_path = site.create_single_run_sample(".bam")
+    job_id = site.submit_job(sample, *host_options, "--max-attempts=1")
     fork_id = site.wait_until_running(sample)["fork_id"]
+    wait_until(lambda: site.pool.read_json("inspect", job_id)["read_count"], 120)
+    check_path.unlink()
     urgent_sample = site.create_sample()
     result = site.run_map(urgent_sample, "--priority=high", *host_options, *options)
     if options:
@@ -57,6 +59,31 @@ def test_higher_priority_suspends_the_only_clone_of_a_job(site, options):
     gate_path.unlink()
     site.assert_job_succeeds(job_id, sample)
     assert site.list_jobs(sample)[0]["fork_id"] == fork_id
+
+
+def test_reader_of_a_pipe_releases_the_host_of_its_preempted_writer(site):
+    text = "".join(f">read{index}\n{'ACGT' * 250}\n" for index in range(4000))
+    fifo_path = site.directory / "pipe.fa"
+    os.mkfifo(fifo_path)
+
+    def start_copy(*options):
+        options += ("--clones=1", "--cores=1", "--clone-hosts=host2", "--fork-timeout-ms=60000")
+        return site.pool.start_command("map", *options, "--", "cat", "{}", cwd=site.directory)
+
+    def list_states():
+        rows = site.pool.read_json("jobs")
+        return [row["state"] for row in rows if row["output"].endswith(".fa")]
+
+    # The writer's last task needs the end of its input, which comes after the preemption.
+    writer = start_copy("--input=-", f"--output={fifo_path}")
+    reader = start_copy(f"--input={fifo_path}", "--output=copy.fa", "--priority=high")
+    writer.stdin.write(text)
+    writer.stdin.flush()
+    wait_until(lambda: list_states() == ["running", "running"], 120)
+    writer.communicate(text, timeout=120)
+    assert (writer.returncode, reader.wait(120)) == (0, 0)
+    is_copy_complete = (site.directory / "copy.fa").read_text() == 2 * text
+    assert is_copy_complete
 
 
 def test_suspended_job_ends_after_the_loss_of_its_snapshot(site):

@@ -142,18 +142,26 @@ def test_job_key_starts_one_job_until_that_is_killed(site):
     assert [row["state"] for row in site.list_jobs(sample)] == ["killed", "succeeded"]
 
 
-def test_queued_jobs_have_no_controller_and_start_by_priority(site):
+def test_only_the_first_queued_jobs_have_controllers_and_all_start_by_priority(site):
     options = ("--cores=1", "--clone-hosts=host2")
     blocking_sample, gate_path = site.create_gated_sample()
-    site.submit_job(blocking_sample, *options)
+    site.submit_job(blocking_sample, "--priority=high", *options)
     assert site.wait_until_running(blocking_sample)["controller_host"] == "host2"
-    job_ids = [
-        site.submit_job(site.create_sample(), f"--priority={priority}", *options)
-        for priority in ("low", "normal", "high")
-    ]
+
+    def submit_job(priority):
+        return site.submit_job(site.create_sample(), f"--priority={priority}", *options)
+
+    def count_queued_forks():
+        return [fork["state"] for fork in site.pool.read_json("forks")].count("queued")
+
+    job_ids = []
+    for priority in ("low", "normal", "high"):
+        job_ids.append(submit_job(priority))
+        wait_until(lambda: count_queued_forks() == len(job_ids), 120)
+    job_ids.insert(0, submit_job("low"))
     expiring_job_id = site.submit_job(site.create_sample(), "--queue-timeout-seconds=0.2", *options)
-    assert not any(site.pool.read_json("inspect", job_id)["fork_id"] for job_id in job_ids[:2])
     assert "queue timeout" in site.run_command("wait", expiring_job_id, check=False).stderr
+    assert not site.pool.read_json("inspect", job_ids[0])["fork_id"]
     gate_path.unlink()
     for job_id in job_ids:
         site.run_command("wait", job_id)

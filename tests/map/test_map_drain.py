@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from jobs.job_site import HOST_SETTINGS, open_job_site
 from local_pool import wait_until
 from map_jobs import CLONE_COUNT, list_job_files
@@ -13,9 +14,9 @@ from test_map_sort import (
 )
 
 
-def read_successor(pool, host):
+def read_successors(pool, host):
     key = f"/flockfork/successors/{host}"
-    return pool.run_etcdctl("store0", "get", "--print-value-only", key).strip()
+    return pool.run_etcdctl("store0", "get", "--print-value-only", key).replace(",", " ").split()
 
 
 def drain_and_disconnect(pool, host):
@@ -34,7 +35,9 @@ def test_runs_of_drained_hosts_are_not_recomputed(create_pool, tmp_path):
         for _ in range(2):
             drain_and_disconnect(pool, host)
             drained_hosts.append(host)
-            host = read_successor(pool, host)
+            successors = read_successors(pool, host)
+            assert len(successors) == CLONE_COUNT + 1 - len(drained_hosts)
+            host = successors[0]
 
     wait_for_exit(sort_with_fault_in_merge(pool, job, drain_host_and_its_successor))
     report = job.read_report()
@@ -53,10 +56,10 @@ def test_drained_host_serves_its_runs_after_the_loss_of_its_successor(create_poo
         for host in ("host0", "host2"):
             pool.run_command("drain", host, "--no-wait")
         pool.run_command("drain", "host1", "--no-wait")
-        wait_until(lambda: read_successor(pool, "host1") == "host3")
+        wait_until(lambda: read_successors(pool, "host1") == ["host3"])
         pool.inject_fault("host3", "kill")
         pool.run_command("drain", "host1", "--cancel")
-        assert read_successor(pool, "host1") == ""
+        assert read_successors(pool, "host1") == []
 
     fault = drain_host_and_kill_its_successor
     wait_for_exit(sort_with_fault_in_merge(pool, job, fault, "--clone-hosts=host1"))
@@ -89,3 +92,25 @@ def test_drain_moves_a_clone_only_if_another_host_can_run_it(create_pool):
         assert "suspends its clone" not in pool.read_daemon_log(last_host)
         assert sample.has_correct_output()
         assert json.loads(sample.report_path.read_text())["sort"]["recomputed_task_count"] == 0
+
+
+@pytest.mark.parametrize("role", ["controller", "launch"])
+def test_drain_moves_a_detached_job_without_repeating_its_finished_tasks(create_pool, role):
+    with open_job_site(create_pool(5, settings=HOST_SETTINGS)) as site:
+        pool = site.pool
+        sample, gate_path, check_path = site.create_single_run_sample(".bam")
+        # The parent's files come from host0, and another host launches its image.
+        pool.run_command("drain", "host0", timeout_seconds=120)
+        job_id = site.submit_job(sample, "--cores=1", "--host=host1")
+        fork_id = site.wait_until_running(sample)["fork_id"]
+        wait_until(lambda: pool.read_json("inspect", job_id)["read_count"], 120)
+        check_path.unlink()
+        if role == "controller":
+            host = pool.read_json("inspect", job_id)["controller_host"]
+        else:
+            host = pool.read_json("inspect", fork_id)["parent_host"]
+        assert pool.run_command("drain", host, timeout_seconds=120).stdout == f"{host} is drained\n"
+        wait_until(lambda: pool.read_json("inspect", job_id)["fork_id"] not in (fork_id, "", None))
+        pool.inject_fault(host, "isolate")
+        gate_path.unlink()
+        site.assert_job_succeeds(job_id, sample)

@@ -59,7 +59,8 @@ absl::Status JobFileHandover::CopyFiles() {
   std::vector<absl::Status> statuses(names.size());
   RunInParallel(names.size(), names.size(), [&](size_t index) {
     const auto files = files_by_host.find(names[index]);
-    if (files != files_by_host.end()) statuses[index] = CopyToSuccessor(files->second, files->first);
+    if (files != files_by_host.end())
+      statuses[index] = CopyToSuccessor(files->second, files->first);
   });
   absl::Status status;
   for (size_t index = 0; index < names.size(); ++index) {

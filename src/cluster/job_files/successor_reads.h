@@ -16,8 +16,8 @@ using JobFileHostCall =
     std::function<absl::Status(const std::string& host_name, const proto::JobFileRequest& request,
                                TimePoint deadline, proto::JobFileReply& reply)>;
 
-// Runs the read `request` for the files of `host_name`. Its successors in `successors` get the first
-// half of the time, and `host_name` itself is asked only if they fail or lack a file.
+// Runs the read `request` for the files of `host_name`. Its successors in `successors` get the
+// first half of the time, and `host_name` itself is asked only if they fail or lack a file.
 absl::Status ReadFromSuccessorsOrHost(const SuccessorMap& successors, const std::string& host_name,
                                       const proto::JobFileRequest& request, TimePoint deadline,
                                       const JobFileHostCall& call_host, proto::JobFileReply& reply);

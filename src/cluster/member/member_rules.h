@@ -38,8 +38,8 @@ inline bool IsSameHost(const proto::HostReference& left, const proto::HostRefere
 
 inline constexpr char kTaskQueueEndedReason[] = "its task queue has ended";
 
-// True if the clone has been preempted, and gets a host only through the queue. Without the page source
-// it is restarted like a lost one, which has a timeout.
+// True if the clone has been preempted, and gets a host only through the queue. Without the page
+// source it is restarted like a lost one, which has a timeout.
 inline bool IsSuspended(const proto::ForkRecord& fork, const proto::MemberRecord& clone) {
   return clone.is_suspended() && !clone.has_host() && !IsFinal(clone) && fork.is_preemptible() &&
          fork.source_loss_reason().empty();

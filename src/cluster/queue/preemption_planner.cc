@@ -22,11 +22,13 @@ auto PreemptionPlanner::RankVictim(Victim victim, const std::string& host_name,
                                    const ForkOccupancy& fork) const {
   const uint32_t uid = victim->second.owner_uid;
   const auto state = victim_states_.find({victim->first, host_name});
-  return std::tuple(state == victim_states_.end() ? VictimState::kRunning : state->second, uid == fork.owner_uid,
-                    -core_counts_[uid], victim->second.priority, -victim->second.created_unix_us);
+  return std::tuple(state == victim_states_.end() ? VictimState::kRunning : state->second,
+                    uid == fork.owner_uid, -core_counts_[uid], victim->second.priority,
+                    -victim->second.created_unix_us);
 }
 
-bool PreemptionPlanner::IsPreemptibleBy(const ForkOccupancy& victim, const ForkOccupancy& fork) const {
+bool PreemptionPlanner::IsPreemptibleBy(const ForkOccupancy& victim,
+                                        const ForkOccupancy& fork) const {
   if (victim.owner_uid == fork.owner_uid) return victim.priority < fork.priority;
   const CloneDemand& demand = fork.placement.demand;
   const double remaining_count =

@@ -20,12 +20,12 @@ struct Preemption {
 using PreemptionSet = std::set<Preemption>;
 // Lower is selected first.
 enum class VictimState : uint8_t {
-  kEnding,        // An earlier evaluation has selected it.
+  kEnding,  // An earlier evaluation has selected it.
   kRunning,
   kUnresponsive,  // It has not ended in time: it is blocked in the kernel, or its host is cut off.
 };
 using VictimStates = std::map<Preemption, VictimState>;  // Omits kRunning.
-using UserCoreCounts = std::map<uint32_t, double>;  // By user ID.
+using UserCoreCounts = std::map<uint32_t, double>;       // By user ID.
 
 // A user's share counts this much more for a host that lacks the user's large image.
 inline constexpr double kColdHostPenalty = 1.125;
@@ -37,8 +37,8 @@ inline double CountCores(const CloneDemand& demand) { return std::max(demand.cor
 // queue would grant the host to that fork, and the clone cannot take it back.
 class PreemptionPlanner {
  public:
-  PreemptionPlanner(const PoolOccupancy& forks, VictimStates victim_states,
-                    FreeCapacity& capacity, UserCoreCounts& core_counts);
+  PreemptionPlanner(const PoolOccupancy& forks, VictimStates victim_states, FreeCapacity& capacity,
+                    UserCoreCounts& core_counts);
 
   // A cheap precondition of PlanClones.
   bool MayPreempt(const ForkOccupancy& fork) const;

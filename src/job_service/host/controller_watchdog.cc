@@ -9,6 +9,7 @@
 #include "job_service/records/peer_check.h"
 #include "job_service/scheduling/job_scheduler.h"
 #include "store/fork_store.h"
+#include "store/image_catalog.h"
 
 namespace flockfork {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kProbeInterval = 2s;
 // Both limits outlast the lease of a host that is down. The count excludes a pause of this host.
 constexpr Duration kPartitionTimeout = 8s;
 constexpr int kMinFailedProbeCount = 2;
+// A move discards the job's running tasks, so a job that is about to end stays.
+constexpr Duration kDrainGracePeriod = 6s;
 
 // Whether `fork` has unfinished clones, and none of them is on a host that is up.
 bool AwaitsHostsForAllClones(const HostContext& context, const ForkState& fork) {
@@ -44,6 +47,8 @@ ControllerWatchdog::ControllerWatchdog(const HostContext& context, proto::JobRec
 absl::Status ControllerWatchdog::CheckController(const proto::JobUpdate& update) {
   const absl::MutexLock lock(&mutex_);
   fork_id_ = update.fork_id();
+  has_started_ = update.started_unix_us() != 0;
+  is_committing_ = update.artifacts().is_committing();
   if (stall_reason_.empty()) stall_start_time_ = Clock::now() - kStallReportSeconds * 1s;
   stall_reason_ = update.stall_reason();
   return error_;
@@ -60,6 +65,7 @@ void ControllerWatchdog::RunProbes(const std::stop_token& stop_token) {
                                 Clock::now() >= first_failure_time + kPartitionTimeout;
     error = is_partitioned ? absl::UnavailableError(status.message()) : CheckStall(stop_token);
     if (error.ok()) error = CheckCloneHosts();
+    if (error.ok()) error = CheckDrains();
   }
   const absl::MutexLock lock(&mutex_);
   error_.Update(error);
@@ -117,6 +123,43 @@ absl::Status ControllerWatchdog::CheckCloneHosts() {
   // The job keeps its work if a host returns soon.
   relaunch_time_ = std::min(previous_time, Clock::now() + kPartitionTimeout);
   return Clock::now() < relaunch_time_ ? absl::OkStatus() : absl::FailedPreconditionError(reason);
+}
+
+std::string ControllerWatchdog::FindReasonToMove() {
+  const auto hosts = context_.hosts.GetLiveHosts(GetEtcdDeadline());
+  if (record_.has_ending_state() || !hosts.ok()) return "";
+  const auto has_drain_flag = [&](const std::string& name, bool is_draining) {
+    return std::ranges::any_of(*hosts, [&](const proto::HostRecord& host) {
+      return host.host().name() == name && host.is_draining() == is_draining;
+    });
+  };
+  const bool is_this_host_draining = has_drain_flag(context_.GetHostName(), true);
+  if (!is_this_host_draining && !has_drain_flag(launch_host_.name(), true)) return "";
+  // The host that launches the image runs none of its clones.
+  if (FilterUsableHosts(record_, *hosts).empty() ||
+      std::ranges::count(*hosts, false, &proto::HostRecord::is_draining) < 2) {
+    return "";
+  }
+  // Otherwise a draining host would launch it again.
+  const auto image = ImageCatalog(context_.etcd).ReadEntry(record_.image_id(), GetEtcdDeadline());
+  if (!image.ok() || image->record.parts().empty() ||
+      std::ranges::none_of(image->record.parts(0).replica_hosts(),
+                           [&](const std::string& name) { return has_drain_flag(name, false); })) {
+    return "";
+  }
+  return is_this_host_draining
+             ? absl::StrCat("its controller leaves the draining host ", context_.GetHostName())
+             : absl::StrCat("its fork leaves the draining host ", launch_host_.name());
+}
+
+absl::Status ControllerWatchdog::CheckDrains() {
+  const std::string reason = FindReasonToMove();
+  const TimePoint previous_time = std::exchange(move_time_, TimePoint::max());
+  if (reason.empty()) return absl::OkStatus();
+  move_time_ = std::min(previous_time, Clock::now() + kDrainGracePeriod);
+  const absl::MutexLock lock(&mutex_);
+  const bool is_due = !is_committing_ && (!has_started_ || Clock::now() >= move_time_);
+  return is_due ? absl::FailedPreconditionError(reason) : absl::OkStatus();
 }
 
 std::string ControllerWatchdog::GetForkId() {

@@ -12,9 +12,9 @@ namespace flockfork {
 
 inline constexpr Duration kDirectoryProbeTimeout = 4s;
 
-// Finds out whether a live controller of this host must be replaced. It needs a failed probe that
-// another host would pass: a lack of progress proves nothing, since a task can take hours.
-// Thread-safe.
+// Finds out whether a live controller of this host must be replaced. It needs a drain, or a failed
+// probe that another host would pass: a lack of progress proves nothing, since a task can take
+// hours. Thread-safe.
 class ControllerWatchdog {
  public:
   // `record` is that of the controller's claim.
@@ -31,6 +31,10 @@ class ControllerWatchdog {
   absl::Status CheckCloneHosts();
   // Returns an empty string unless the controller must end while its fork has no clone.
   std::string FindReasonToRelaunch();
+  absl::Status CheckDrains();
+  // Returns an empty string unless the controller or the fork's launch is on a draining host, and
+  // other hosts can take both.
+  std::string FindReasonToMove();
   std::string GetForkId();
   absl::Status CheckStall(const std::stop_token& stop_token);
   // Returns an empty string until the stall has lasted long enough for a replacement.
@@ -41,11 +45,14 @@ class ControllerWatchdog {
 
   absl::Mutex mutex_;
   std::string fork_id_ ABSL_GUARDED_BY(mutex_);
+  bool has_started_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_committing_ ABSL_GUARDED_BY(mutex_) = false;
   std::string stall_reason_ ABSL_GUARDED_BY(mutex_);
   TimePoint stall_start_time_ ABSL_GUARDED_BY(mutex_);
   absl::Status error_ ABSL_GUARDED_BY(mutex_);
 
-  // Only thread_ uses these three.
+  // Only thread_ uses these four.
+  TimePoint move_time_ = TimePoint::max();
   TimePoint relaunch_time_ = TimePoint::max();
   std::string launched_fork_id_ = record_.summary().fork_id();
   proto::HostReference launch_host_;  // Of that fork, unless an earlier controller has started it.

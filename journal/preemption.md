@@ -1,0 +1,32 @@
+# Preemption for priorities and equal shares
+
+An urgent sample waited 46 s behind a cohort, and takes 1.2 s alone. Another user waited for a whole sorted job. The queue only ordered
+the forks that waited, and an elastic fork gave up a host only when it had no task for it.
+
+| Option | Problem |
+|---|---|
+| Dismiss a clone after its running tasks | A batch of bwa can take 95 s, and a fork cannot dismiss its only clone |
+| Freeze the clone | Its memory and its reservation stay, so the host still has no room |
+| Kill the clone as after a fault | It costs an attempt, and its restart precedes every request of the queue |
+| **Suspend it: 0.5 s for its tasks, then a kill. It keeps its ID and resumes through the queue** | The unfinished tasks run again |
+
+Only the last was built. Finished work is in job files, which outlive the clone.
+
+The queue's evaluator selects the victims, since only it sees all forks. A clone is preempted for a higher priority of its own user, and for
+another user who then has at most an equal share. Under that rule the queue grants the room to the waiting fork, and the victim cannot take it
+back. A priority has no effect between users, or everyone would state the highest. The evaluator repeats its calls every 250 ms and stores nothing.
+
+| `bench/jobs/time_failures.py`, a full pool of 12 hosts | Small job | Alone | The large job, against 63.0 to 66.0 s |
+|---|---|---|---|
+| `--priority=high` | 1.18, 1.35 s | 0.62, 0.68 s | 63.0, 64.2 s |
+| Another user | 1.47, 1.35 s | 0.89, 0.90 s | 65.0, 66.3 s |
+
+These figures are from the first version, before it was combined with the fixes of 0.6.0. That needed four additions:
+
+- A victim in a hung mount, or on a host that the evaluator cannot reach, was selected again for ever. After 3 s it now ranks last.
+- A suspended clone with one attempt left asks the queue only for hosts on which it has not exited with an error, like a restarted one.
+- Suspensions do not count against the four retries after a full disk, which used the attempt's number.
+- A reader of a pipe releases its idle host for a writer that is suspended, and not only for one that has yet to start. With a higher priority, the reader otherwise kept the writer's host for ever.
+
+No finished task ran again. A wrong assumption was that a suspended clone can always be restored: see
+[the bug](bugs/suspended_job_waits_for_ever.md). A fork that has lost its snapshot is no longer preempted.
