@@ -20,6 +20,8 @@ namespace {
 
 // A clone's running tasks and the next ones, of 12 million bases each.
 constexpr uint64_t kRunningBasesPerClone = 100'000'000;
+// No consumer can stall a sort, so its queue can be long enough for hosts with dozens of cores.
+constexpr uint64_t kSortedRunningBasesPerClone = 500'000'000;
 // Precedes the commit, so that a stream that takes no bytes fails the job.
 constexpr std::string_view kReportStart = "{\n";
 constexpr uint64_t kUnwrittenBytesPerClone = uint64_t{64} << 20;
@@ -131,10 +133,12 @@ absl::Status CommandJobIo::ConfigureTasks() {
 OutputOptions CommandJobIo::SelectOutputOptions() const {
   const uint64_t clone_count = options_.fork_options.clone_count;
   const uint64_t batch_cost = kBatchesPerClone * program_.batch_base_count();
+  const uint64_t running_cost =
+      options_.is_sorted ? kSortedRunningBasesPerClone : kRunningBasesPerClone;
   OutputOptions options{
       .is_sorted = options_.is_sorted,
       .clone_count = clone_count,
-      .max_running_cost = clone_count * std::max(kRunningBasesPerClone, batch_cost),
+      .max_running_cost = clone_count * std::max(running_cost, batch_cost),
       .max_unwritten_bytes = clone_count * std::max(kUnwrittenBytesPerClone, batch_cost),
       .has_task_files = options_.is_sorted && (HasTaskFiles() || merged_files_.HasFiles()),
       .has_piped_task_files = merged_files_.HasPipe()};
