@@ -148,6 +148,11 @@ def test_flags_and_metrics_equal_picard_for_any_clone_count(shared_pool, tmp_pat
         wait_for_exit(start_sort(shared_pool, job, *OPTIONS))
         contents.add((job.output_path.read_bytes(), (tmp_path / "metrics.txt").read_text()))
     assert len(contents) == 1
+    report = job.read_report()
+    kinds = report["task_kinds"]
+    assert kinds["align"]["task_count"] >= report["task_count"]
+    assert kinds["merge"]["task_count"] == report["sort"]["range_count"]
+    assert kinds["decision"]["end_seconds"] <= kinds["merge"]["start_seconds"]
     assert_has_mate_tags(assert_equals_picard(job))
 
 

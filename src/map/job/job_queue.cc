@@ -335,6 +335,11 @@ absl::Status JobQueue::ReceiveTasks() {
       }
     });
     if (!entry.empty() && error.ok() && result < 0 && RetryWithNewKeys(entry.mapped())) continue;
+    if (!entry.empty() && result > 0) {
+      state_.UpdateValue([&](JobProgress& progress) {
+        progress.totals_by_kind[entry.mapped().task_class.kind].AddRun(task.run);
+      });
+    }
     if (!entry.empty() && (error.ok() || entry.mapped().task_class.kind == TaskKind::kWrite)) {
       entry.mapped().on_finish(std::move(task));
     }

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "client/job_states.h"
@@ -51,6 +52,20 @@ nlohmann::ordered_json DescribeTimes(const JobProgress& progress) {
   return times;
 }
 
+nlohmann::ordered_json DescribeTaskKinds(const JobProgress& progress) {
+  constexpr std::array kKindNames = {"generic", "align", "scan",    "partition",
+                                     "merge",   "write", "decision"};
+  auto kinds = nlohmann::ordered_json::object();
+  for (const auto& [kind, totals] : progress.totals_by_kind) {
+    kinds[kKindNames.at(static_cast<size_t>(kind))] = {
+        {"task_count", totals.task_count},
+        {"execution_seconds", static_cast<double>(totals.execution_us) / 1e6},
+        {"start_seconds", GetElapsedSeconds(progress.timeline, totals.first_start_unix_us)},
+        {"end_seconds", GetElapsedSeconds(progress.timeline, totals.last_end_unix_us)}};
+  }
+  return kinds;
+}
+
 }  // namespace
 
 uint64_t CountWrittenReads(const JobProgress& progress) {
@@ -92,7 +107,8 @@ std::string FormatJobReport(const JobProgress& progress) {
       {"cpu_seconds", static_cast<double>(job_usage.cpu_us) / 1e6},
       {"peak_clone_memory_bytes", job_usage.clone_peak_memory_bytes},
       {"peak_resident_kib", usage.ru_maxrss},
-      {"elapsed_seconds", DescribeTimes(progress)}};
+      {"elapsed_seconds", DescribeTimes(progress)},
+      {"task_kinds", DescribeTaskKinds(progress)}};
   if (progress.sort.range_count > 0) {
     report["sort"] = {{"range_count", progress.sort.range_count},
                       {"recomputed_task_count", progress.sort.recomputed_task_count}};

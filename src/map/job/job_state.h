@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,6 +13,7 @@
 #include "job_output/output_controller.h"
 #include "map/parent/job_parent.h"
 #include "map/shared_state.h"
+#include "protocol/task_class.h"
 
 namespace flockfork {
 
@@ -38,6 +41,21 @@ struct JobTimeline {
   std::optional<TimePoint> end;
 };
 
+// The counted runs of one kind of task.
+struct TaskTotals {
+  uint64_t task_count = 0;
+  uint64_t execution_us = 0;
+  int64_t first_start_unix_us = INT64_MAX;
+  int64_t last_end_unix_us = 0;
+
+  void AddRun(const ff_task_run& run) {
+    ++task_count;
+    execution_us += run.execution_us;
+    first_start_unix_us = std::min(first_start_unix_us, run.assigned_unix_us);
+    last_end_unix_us = std::max(last_end_unix_us, run.finished_unix_us);
+  }
+};
+
 struct ForkProgress {
   Duration queued_duration{};
   Duration start_latency{};  // From the admission until the first clones have all been released.
@@ -53,6 +71,7 @@ struct JobProgress {
   ForkProgress fork;
   std::deque<TaskRecord> tasks;  // In input order, without those of the split check.
   size_t written_task_count = 0;
+  std::map<TaskKind, TaskTotals> totals_by_kind;
   bool is_final = false;
   SideEffects side_effects;
   SortProgress sort;
