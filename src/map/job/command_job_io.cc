@@ -66,8 +66,10 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
   }
   if (IsCramPath(options_.output_path))
     encoding_.EnableCram(cram_output_.emplace(options_, queue_));
-  state_.UpdateValue(
-      [this](JobProgress& progress) { progress.input_count = options_.input_values.size(); });
+  state_.UpdateValue([this](JobProgress& progress) {
+    progress.input_count = options_.input_values.size();
+    progress.is_sorted = options_.is_sorted;
+  });
   return absl::OkStatus();
 }
 

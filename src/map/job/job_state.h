@@ -74,6 +74,7 @@ struct JobProgress {
   std::map<TaskKind, TaskTotals> totals_by_kind;
   bool is_final = false;
   SideEffects side_effects;
+  bool is_sorted = false;
   SortProgress sort;
   JobTimeline timeline;
 };

@@ -1,5 +1,6 @@
 #include "map/job/progress_display.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 
 #include <cmath>
@@ -31,6 +32,56 @@ std::optional<double> GetWrittenFraction(const JobProgress& progress) {
   return progress.tasks[progress.written_task_count - 1].progress_fraction;
 }
 
+// Returns the time that `count` further tasks of `kind` take at the rate of the earlier ones.
+std::optional<double> EstimateSeconds(const JobProgress& progress, TaskKind kind, size_t count) {
+  const auto entry = progress.totals_by_kind.find(kind);
+  if (entry == progress.totals_by_kind.end()) return std::nullopt;
+  const TaskTotals& totals = entry->second;
+  const double seconds =
+      static_cast<double>(totals.last_end_unix_us - totals.first_start_unix_us) / 1e6;
+  return seconds * static_cast<double>(count) / static_cast<double>(totals.task_count);
+}
+
+// A phase of a sorted job after its last alignment task.
+struct SortPhase {
+  std::string name;
+  double fraction = 0;
+  std::optional<double> remaining_seconds;
+  bool is_last = false;
+};
+
+std::optional<SortPhase> FindSortPhase(const JobProgress& progress) {
+  const SortProgress& sort = progress.sort;
+  if (sort.range_count == 0) return std::nullopt;
+  const auto make_phase = [&](std::string name, TaskKind kind, size_t remaining_count,
+                              size_t count) {
+    return SortPhase{std::move(name),
+                     static_cast<double>(count - remaining_count) / static_cast<double>(count),
+                     EstimateSeconds(progress, kind, remaining_count), kind == TaskKind::kMerge};
+  };
+  if (sort.lost_task_count > 0) {
+    return make_phase(
+        absl::StrFormat("recomputing %s lost tasks", FormatCount(sort.lost_task_count)),
+        TaskKind::kAlign, sort.lost_task_count, progress.tasks.size());
+  }
+  if (sort.finished_decision_count < sort.decision_count) {
+    return make_phase("finding duplicates", TaskKind::kDecision,
+                      sort.decision_count - sort.finished_decision_count, sort.decision_count);
+  }
+  return make_phase("sorting and writing", TaskKind::kMerge,
+                    sort.range_count - sort.written_range_count, sort.range_count);
+}
+
+// Returns the completed part of the current phase.
+std::optional<double> GetPhaseFraction(const JobProgress& progress) {
+  if (const std::optional<SortPhase> phase = FindSortPhase(progress)) return phase->fraction;
+  const std::optional<double> fraction = GetWrittenFraction(progress);
+  if (!fraction.has_value() || progress.sort.lost_task_count == 0) return fraction;
+  const double lost_share = static_cast<double>(progress.sort.lost_task_count) /
+                            static_cast<double>(std::max<size_t>(progress.written_task_count, 1));
+  return *fraction * std::max(1 - lost_share, 0.0);
+}
+
 // The rate is that of the later half of the written tasks, since the first ones wait for the index.
 proto::ReadProgress MeasureProgress(const JobProgress& progress, TimePoint now) {
   proto::ReadProgress result;
@@ -50,15 +101,19 @@ proto::ReadProgress MeasureProgress(const JobProgress& progress, TimePoint now) 
   const double fraction = std::min(GetWrittenFraction(progress).value_or(0), 1.0);
   const double earlier_fraction =
       middle == progress.tasks.begin() ? 0 : std::prev(middle)->progress_fraction.value_or(0);
-  if (fraction > earlier_fraction && seconds > 0) {
-    result.set_remaining_seconds(
-        std::llround(seconds * (1 - fraction) / (fraction - earlier_fraction)));
+  if (const std::optional<SortPhase> phase = FindSortPhase(progress)) {
+    if (phase->remaining_seconds)
+      result.set_remaining_seconds(std::llround(*phase->remaining_seconds));
+  } else if (fraction > earlier_fraction && seconds > 0) {
+    result.set_remaining_seconds(std::llround(
+        seconds * (1 - fraction) / (fraction - earlier_fraction) +
+        EstimateSeconds(progress, TaskKind::kAlign, progress.sort.lost_task_count).value_or(0)));
   }
   return result;
 }
 
 std::string FormatBar(const JobProgress& progress) {
-  const std::optional<double> fraction = GetWrittenFraction(progress);
+  const std::optional<double> fraction = GetPhaseFraction(progress);
   if (!fraction.has_value()) return "";
   std::string bar(std::lround(*fraction * kBarWidth), '#');
   bar.resize(kBarWidth, '-');
@@ -68,17 +123,27 @@ std::string FormatBar(const JobProgress& progress) {
 }  // namespace
 
 std::string FormatProgress(const JobProgress& progress, TimePoint now) {
-  if (const SortProgress& sort = progress.sort; sort.range_count > 0) {
-    return absl::StrFormat("sorting, %d%% written",
-                           100 * sort.written_range_count / sort.range_count);
-  }
   const proto::ReadProgress reads = MeasureProgress(progress, now);
-  const std::optional<double> fraction = GetWrittenFraction(progress);
-  std::string text = fraction ? absl::StrFormat("%.0f%%, ", std::floor(*fraction * 100)) : "";
-  absl::StrAppend(&text, FormatCount(reads.read_count()), " reads, ",
-                  FormatCount(reads.reads_per_second()), " reads/s");
-  if (!reads.has_remaining_seconds()) return text;
-  return text + ", " + absl::FormatDuration(absl::Seconds(reads.remaining_seconds())) + " left";
+  const std::optional<SortPhase> phase = FindSortPhase(progress);
+  std::vector<std::string> parts;
+  if (phase.has_value()) parts.push_back(phase->name);
+  if (const std::optional<double> fraction = GetPhaseFraction(progress)) {
+    parts.push_back(absl::StrFormat("%.0f%%", std::floor(*fraction * 100)));
+  }
+  if (!phase.has_value()) {
+    parts.push_back(FormatCount(reads.read_count()) + " reads");
+    parts.push_back(FormatCount(reads.reads_per_second()) + " reads/s");
+  }
+  if (reads.has_remaining_seconds()) {
+    const bool precedes_merge = progress.is_sorted && !(phase.has_value() && phase->is_last);
+    parts.push_back(
+        absl::StrFormat("%s left%s",
+                        reads.remaining_seconds() == 0
+                            ? "0s"
+                            : absl::FormatDuration(absl::Seconds(reads.remaining_seconds())),
+                        precedes_merge ? " + sort" : ""));
+  }
+  return absl::StrJoin(parts, ", ");
 }
 
 std::string FormatSummary(const JobProgress& progress) {

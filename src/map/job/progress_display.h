@@ -7,7 +7,8 @@
 
 namespace flockfork {
 
-// Returns text such as "42%, 1,200 reads, 600 reads/s, 3s left".
+// Returns text such as "42%, 1,200 reads, 600 reads/s, 3s left", or "finding duplicates, 10%, 5s
+// left + sort". The percentage and the time are those of the current phase.
 std::string FormatProgress(const JobProgress& progress, TimePoint now);
 
 // Returns the last line of a job that has succeeded.

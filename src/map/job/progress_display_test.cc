@@ -43,5 +43,44 @@ TEST(ProgressDisplayTest, SlowStartDoesNotLowerTheRate) {
             "50%, 200 reads, 100 reads/s, 2s left");
 }
 
+TEST(ProgressDisplayTest, CoversEachPhaseOfASortedJob) {
+  JobProgress progress;
+  progress.input_count = 1;
+  progress.is_sorted = true;
+  progress.timeline.start_unix_us = 0;
+  for (uint64_t index = 0; index < 8; ++index) {
+    progress.tasks.push_back({.first_record_index = 100 * index,
+                              .record_count = 100,
+                              .progress_fraction = static_cast<double>(index + 1) / 8});
+  }
+  const auto set_totals = [&](TaskKind kind, uint64_t task_count, int64_t seconds) {
+    progress.totals_by_kind[kind] = {.task_count = task_count,
+                                     .first_start_unix_us = 0,
+                                     .last_end_unix_us = seconds * 1'000'000};
+  };
+  const auto format_progress = [&] {
+    return FormatProgress(progress, progress.timeline.start + 20s);
+  };
+  progress.written_task_count = 4;
+  set_totals(TaskKind::kAlign, 4, 20);
+  EXPECT_EQ(format_progress(), "50%, 400 reads, 10 reads/s, 40s left + sort");
+  progress.sort.lost_task_count = 2;
+  EXPECT_EQ(format_progress(), "25%, 400 reads, 10 reads/s, 50s left + sort");
+
+  progress.written_task_count = 8;
+  progress.sort = {.decision_count = 4, .range_count = 10};
+  EXPECT_EQ(format_progress(), "finding duplicates, 0%");
+  progress.sort.finished_decision_count = 1;
+  set_totals(TaskKind::kDecision, 1, 2);
+  EXPECT_EQ(format_progress(), "finding duplicates, 25%, 6s left + sort");
+
+  progress.sort.finished_decision_count = 4;
+  progress.sort.written_range_count = 5;
+  set_totals(TaskKind::kMerge, 5, 15);
+  EXPECT_EQ(format_progress(), "sorting and writing, 50%, 15s left");
+  progress.sort.lost_task_count = 2;
+  EXPECT_EQ(format_progress(), "recomputing 2 lost tasks, 75%, 10s left + sort");
+}
+
 }  // namespace
 }  // namespace flockfork
