@@ -60,7 +60,17 @@ void AddResourceOptions(CLI::App& command, ff_fork_attributes& attributes) {
 
 void AddAlignmentOptions(CLI::App& command, MapOptions& options) {
   CLI::Option* const sort_flag = command.add_flag(
-      "--sort", options.is_sorted, "Sort the BAM or CRAM output by coordinate, and index it");
+      "--sort", options.is_sorted, "Sort the output by coordinate, and index a BAM or CRAM file");
+  const std::map<std::string, FileFormat> formats = {
+      {"sam", FileFormat::kText}, {"bam", FileFormat::kBam}, {"cram", FileFormat::kCram}};
+  command
+      .add_option_function<std::string>(
+          "--output-format",
+          [&options, formats](const std::string& name) {
+            options.output_format = formats.at(name);
+          },
+          "The format of an output whose name does not say, such as -")
+      ->check(CLI::IsMember(formats));
   command.add_option("--reference", options.reference_path, "The reference of a CRAM output")
       ->type_name("FASTA");
   CLI::Option* const duplicates_flag =

@@ -2,7 +2,7 @@
 
 #include "genomics/alignments/encoder_process.h"
 #include "job_output/stored_bytes.h"
-#include "storage/location.h"
+#include "worker/job_settings.h"
 
 namespace flockfork {
 namespace {
@@ -28,11 +28,7 @@ absl::StatusOr<JobReference*> LoadJobReference(const proto::CramSettings& settin
   static auto* const cache = new Cache;
   const absl::MutexLock lock(&cache->mutex);
   if (cache->reference.has_value()) return &*cache->reference;
-  const auto load_plan = [&settings](const StorageAccess& attempt) {
-    return LoadBytes(settings.plan(), *attempt.job_files,
-                     {.stop_token = attempt.stop_token, .losses = attempt.losses});
-  };
-  FF_ASSIGN_OR_RETURN(const std::string bytes, RetryWhileUnreachable(load_plan, access));
+  FF_ASSIGN_OR_RETURN(const std::string bytes, LoadSetting(settings.plan(), access));
   proto::CramPlan plan;
   if (!plan.ParseFromString(bytes)) return absl::DataLossError("the job's CramPlan is invalid");
   return &cache->reference.emplace(std::move(plan));

@@ -11,6 +11,7 @@
 #include "job_output/range_planner.h"
 #include "job_output/stored_bytes.h"
 #include "worker/cram_tasks.h"
+#include "worker/job_settings.h"
 #include "worker/output_tasks.h"
 
 namespace flockfork {
@@ -218,7 +219,10 @@ absl::StatusOr<proto::TaskSummary> MergeRange(const proto::MergeRequest& request
   if (request.has_decision()) return DecideDuplicates(request, client, options);
   FF_ASSIGN_OR_RETURN(UniqueFd slices, FetchRange(request, client, options));
   EncodingRequest encoding;
-  encoding.set_format(EncodingRequest::BAM);
+  encoding.set_format(job.has_sam_header() ? EncodingRequest::TEXT : EncodingRequest::BAM);
+  if (job.has_sam_header()) {
+    FF_ASSIGN_OR_RETURN(*encoding.mutable_sam_header(), LoadSetting(job.sam_header(), access));
+  }
   encoding.set_sort_step(EncodingRequest::MERGE);
   encoding.set_counts_flags(true);
   encoding.set_precedes_conversion(job.has_cram());
@@ -239,7 +243,7 @@ absl::StatusOr<proto::TaskSummary> MergeRange(const proto::MergeRequest& request
   } else {
     FF_ASSIGN_OR_RETURN(bytes, ReadEncoderOutput(encoding, records));
   }
-  *summary.mutable_output() = EncodeBytes(bytes, /*should_compress=*/false);
+  *summary.mutable_output() = EncodeBytes(bytes, /*should_compress=*/job.has_sam_header());
   *summary.mutable_details() = EncodeBytes(index_entries, /*should_compress=*/true);
   *summary.mutable_flag_counts() = encoded.flag_counts();
   summary.set_range_checksum(range.checksum());

@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import os
 import random
 import re
 import resource
@@ -18,7 +19,7 @@ from map_jobs import CLONE_COUNT, list_job_files
 from storage.s3_server import format_s3_variables, run_s3_server
 from storage.storage_network import StorageNetwork
 from test_map_formats import MATES, REFERENCE_A, REFERENCE_B, MapJob, create_sam_job, run_map
-from test_map_sort import run_samtools
+from test_map_sort import read_standard_output, run_samtools
 
 # The first one has a file of its own on each host, and a thread for its MD5 sum.
 SEQUENCE_LENGTHS = {"long": 4_300_000, "medium": 300_000} | {f"short{n}": 900 for n in range(40)}
@@ -156,6 +157,29 @@ def test_sorted_bytes_do_not_depend_on_clones_or_data_path(
         run_map(shared_pool, job, "out.cram", *options)
         contents.add((job.output_path.read_bytes(), (tmp_path / "out.cram.crai").read_bytes()))
     assert len(contents) == 1
+
+
+@pytest.mark.parametrize("options", [["--sort"], []], ids=["sorted", "unsorted"])
+def test_cram_on_standard_output(shared_pool, tmp_path, reference_path, sequences, options):
+    job = create_job(tmp_path, reference_path, sequences)
+    format_options = ("--output-format=cram", f"--reference={reference_path}")
+    job.output_path.write_bytes(read_standard_output(shared_pool, job, *format_options, *options))
+    assert job.output_path.read_bytes().startswith(b"CRAM")
+    assert_equals_standalone_run(job, reference_path, is_sorted=bool(options))
+    assert not list(tmp_path.glob("*.crai"))
+
+
+@pytest.mark.parametrize("names", [("counts", "metrics"), ("metrics", "counts")])
+def test_statistics_fifos_can_be_read_in_any_order(shared_pool, tmp_path, names):
+    job = test_map_duplicates.create_job(tmp_path, test_map_duplicates.generate_reads(200, ""))
+    for name in names:
+        os.mkfifo(tmp_path / name)
+    options = ("--sort", "--mark-duplicates", "--flagstat=counts", "--duplicate-metrics=metrics")
+    command = ["timeout", "180", "cat", *names]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as reader:
+        job.run_map(shared_pool, *options)
+        text = reader.communicate()[0]
+    assert run_samtools("flagstat", job.output_path) in text and b"## METRICS CLASS" in text
 
 
 def compress_with_bgzip(content):
@@ -387,6 +411,22 @@ def test_marked_cram_survives_the_loss_of_its_controller(create_pool, gated_job)
     test_map_duplicates.assert_has_mate_tags(test_map_duplicates.assert_equals_picard(job))
     assert_flagstat_is_correct(job)
     assert "\n0 + 0 duplicates" not in (job.directory / "counts").read_text()
+
+
+def test_successor_refuses_a_replaced_reference(create_pool, gated_job):
+    pool, job = create_pool(4), gated_job
+    options = ("--detach", "--sort", "--reference=genome.fa", "--allow-split-dependence")
+    job_id = job.run_map(pool, *options).stdout.strip()
+    wait_until(job.arrival_path.exists, timeout_seconds=180)
+    controller_host = pool.read_json("inspect", job_id)["controller_host"]
+    pool.inject_fault(controller_host, "kill")
+    reference_path = job.directory / "genome.fa"
+    reference_path.write_text(reference_path.read_text().lower())
+    pool.inject_fault(controller_host, "restart")
+    job.gate_path.unlink()
+    result = pool.run_command("wait", job_id, timeout_seconds=180, check=False)
+    assert result.returncode == 1 and "genome.fa has changed" in result.stderr, result.stderr
+    assert not job.output_path.exists()
 
 
 def test_reference_that_changes_during_the_job_fails_it(shared_pool, gated_job):

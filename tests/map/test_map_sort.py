@@ -140,6 +140,50 @@ def test_ties_keep_input_order_for_any_clone_count(shared_pool, tmp_path):
     assert_equals_samtools(job)
 
 
+def read_standard_output(pool, job, *options):
+    """Runs the job with `--output -` into a pipe."""
+    arguments = job.format_arguments(*options)
+    arguments[arguments.index("--output=output")] = "--output=-"
+    result = subprocess.run(
+        [pool.flockfork_path, *arguments],
+        cwd=job.directory,
+        env=pool.environment,
+        capture_output=True,
+        timeout=180,
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize("read_count", [0, 15_000])
+def test_sorted_standard_output_has_no_index(shared_pool, tmp_path, read_count):
+    job = create_job(tmp_path, read_count)
+    text = "".join(line + "\n" for line in job.run_standalone()).encode()
+    for options in ([], ["--output-format=bam"]):
+        content = read_standard_output(shared_pool, job, "--sort", *options)
+        expected_content = run_samtools(
+            "sort", "--no-PG", "-Obam" if options else "-Osam", input_bytes=text
+        )
+        decode = gzip.decompress if options else bytes
+        is_content_equal = decode(content) == decode(expected_content)
+        assert is_content_equal
+        assert (job.read_report()["sort"]["range_count"] > 1) == (read_count > 0)
+    assert not list(tmp_path.glob("*.bai"))
+
+
+def test_detached_job_has_the_given_format(shared_pool, tmp_path):
+    job = create_job(tmp_path, read_count=15_000)
+    text = "".join(line + "\n" for line in job.run_standalone()).encode()
+    expected_text = run_samtools("sort", "--no-PG", "-Osam", input_bytes=text)
+    for output_format in ("bam", "sam"):
+        result = job.run_map(shared_pool, "--detach", "--sort", f"--output-format={output_format}")
+        shared_pool.run_command("wait", result.stdout.strip())
+        is_text_equal = run_samtools("view", "-h", "--no-PG", job.output_path) == expected_text
+        assert is_text_equal
+        assert job.output_path.read_bytes().startswith(b"@HD") == (output_format == "sam")
+        assert (tmp_path / "output.bai").exists() == (output_format == "bam")
+
+
 def test_empty_input_has_header_and_index(shared_pool, tmp_path):
     job = create_job(tmp_path, read_count=0)
     wait_for_exit(start_sort(shared_pool, job))
@@ -376,8 +420,22 @@ def test_job_without_input_leaves_the_hosts_to_its_producer(create_pool, tmp_pat
     assert_equals_samtools(job, ["*"])
 
 
-def test_sort_needs_bam_output(shared_pool, tmp_path):
+@pytest.mark.parametrize(
+    "output_name, options, expected_error",
+    [
+        ("out.sam.gz", ["--sort"], "names a BGZF file"),
+        ("out.zst", ["--sort"], "names a zstd file"),
+        ("out.zst", ["--output-format=bam"], "names a zstd file"),
+        ("out.sam", ["--output-format=bam"], "contradicts the extension"),
+        ("out.bam", ["--output-format=sam"], "contradicts the extension"),
+        ("out", ["--output-format=cram"], "needs --reference"),
+    ],
+)
+def test_unusable_format_is_refused(shared_pool, tmp_path, output_name, options, expected_error):
     job = create_job(tmp_path, read_count=1)
-    result = job.run_map(shared_pool, "--sort", check=False)
-    assert result.returncode != 0 and "--sort needs --output NAME.bam" in result.stderr
+    job.output_path = tmp_path / output_name
+    arguments = job.format_arguments(*options)
+    arguments[arguments.index("--output=output")] = f"--output={output_name}"
+    result = shared_pool.run_command(*arguments, cwd=tmp_path, check=False)
+    assert result.returncode == 1 and expected_error in result.stderr
     job.assert_no_output_remains()

@@ -39,11 +39,14 @@ absl::StatusOr<CramPart> ConvertToCram(UniqueFd bam_records, proto::CramInput in
   return CramPart{std::move(containers), summary.range().index_entries()};
 }
 
+absl::StatusOr<std::string> PrintBamHeader(std::string_view bam) {
+  return RunEncoder(MakeRequest(EncodingRequest::PRINT_HEADER), bam);
+}
+
 absl::StatusOr<CramHeader> ConvertHeaderToCram(std::string_view bam, const ReferenceLayout& layout,
                                                std::span<const std::string> md5_sums,
                                                const std::string& reference_path) {
-  FF_ASSIGN_OR_RETURN(const std::string text,
-                      RunEncoder(MakeRequest(EncodingRequest::PRINT_HEADER), bam));
+  FF_ASSIGN_OR_RETURN(const std::string text, PrintBamHeader(bam));
   std::vector<std::string> lines = absl::StrSplit(text, '\n');
   CramHeader header;
   for (std::string& line : lines) {

@@ -24,6 +24,9 @@ struct CramPart {
 absl::StatusOr<CramPart> ConvertToCram(UniqueFd bam_records, proto::CramInput input,
                                        ReferenceCache& reference, const StorageAccess& access);
 
+// Returns the text of the header that `bam` starts with.
+absl::StatusOr<std::string> PrintBamHeader(std::string_view bam);
+
 struct CramHeader {
   std::string bytes;        // The start of the CRAM file.
   proto::CramInput fields;  // Has an empty span for each @SQ line.

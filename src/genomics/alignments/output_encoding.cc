@@ -1,7 +1,5 @@
 #include "genomics/alignments/output_encoding.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "genomics/alignments/encoder_process.h"
@@ -9,19 +7,6 @@
 #include "genomics/alignments/task_header.h"
 
 namespace flockfork {
-
-OutputFormat SelectOutputFormat(const std::filesystem::path& path) {
-  const std::string extension = absl::AsciiStrToLower(path.extension().native());
-  if (extension == ".bam" || IsCramPath(path)) return EncodingRequest::BAM;
-  for (const char* bgzf_extension : {".gz", ".gzip", ".bgz", ".bgzf"}) {
-    if (extension == bgzf_extension) return EncodingRequest::BGZF;
-  }
-  return EncodingRequest::TEXT;
-}
-
-bool IsCramPath(const std::filesystem::path& path) {
-  return absl::AsciiStrToLower(path.extension().native()) == ".cram";
-}
 
 OutputEncoding::OutputEncoding(OutputFormat format, std::vector<ReadGroup> read_groups,
                                std::optional<uint64_t> header_line_count)
@@ -92,7 +77,7 @@ absl::StatusOr<std::string> OutputEncoding::AddTaskHeader(size_t task_index,
   }
   if (!summary.has_text()) return "";
   output_header_ = parent_partial_line_ + header;
-  if (task_index == 0) return EncodeCramHeader();  // That task has encoded any other header.
+  if (task_index == 0) return ConvertHeader();  // That task has encoded any other header.
   return EncodeHeader(header);
 }
 
@@ -112,20 +97,20 @@ absl::StatusOr<std::string> OutputEncoding::EncodeHeader(std::string_view task_h
   request.set_is_first_task(true);
   request.set_parent_output(parent_output_);
   if (!read_groups_.empty()) request.set_read_group_id(read_groups_.front().id);
-  FF_ASSIGN_OR_RETURN(const std::string cram_header, EncodeCramHeader());
+  FF_ASSIGN_OR_RETURN(const std::string converted_header, ConvertHeader());
   FF_ASSIGN_OR_RETURN(const std::string bytes, EncodeText(std::move(request), task_header));
-  return cram_header + bytes;
+  return converted_header + bytes;
 }
 
-absl::StatusOr<std::string> OutputEncoding::EncodeCramHeader() const {
-  if (!IsCram()) return "";
+absl::StatusOr<std::string> OutputEncoding::ConvertHeader() const {
+  if (converter_ == nullptr) return "";
   EncodingRequest request = request_;
   request.clear_precedes_conversion();
   request.clear_read_extraction();
   request.set_is_first_task(true);
   request.set_parent_output(GetSamHeader());
   FF_ASSIGN_OR_RETURN(const std::string bam, RunEncoder(request, ""));
-  return cram_converter_->ConvertHeader(bam);
+  return converter_->ConvertHeader(bam);
 }
 
 std::string OutputEncoding::GetSamHeader() const {
@@ -146,7 +131,7 @@ absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view 
     FF_RETURN_IF_ERROR(AddContext(blocks.status(), "the output of the wrapper script"));
     FF_RETURN_IF_ERROR(write(*blocks));
   }
-  if (IsCram()) return write(kCramEndMarker);
+  if (converter_ != nullptr) return write(IsCram() ? kCramEndMarker : "");
   return write(IsCompressed() ? kBgzfEndMarker : "");
 }
 
@@ -171,8 +156,8 @@ absl::StatusOr<std::string> OutputEncoding::EncodeText(EncodingRequest request,
   proto::EncodingSummary summary;
   FF_ASSIGN_OR_RETURN(std::string bytes, RunEncoder(request, text, &summary));
   flag_counts_.AddCounts(summary.flag_counts());
-  if (!IsCram() || bytes.empty()) return bytes;
-  return cram_converter_->ConvertRecords(bytes, summary.cram_input());
+  if (converter_ == nullptr || bytes.empty()) return bytes;
+  return converter_->ConvertRecords(bytes, summary.cram_input());
 }
 
 }  // namespace flockfork

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <optional>
 
@@ -12,14 +11,12 @@
 
 namespace flockfork {
 
-// Returns the format that the extension of `path` selects. CRAM is converted from BAM.
-OutputFormat SelectOutputFormat(const std::filesystem::path& path);
-bool IsCramPath(const std::filesystem::path& path);
-
-// Converts the parts of a CRAM output that no task produces. The methods block.
-class CramConverter {
+// For CRAM and sorted SAM, which are converted from BAM: converts the parts that no task produces.
+// The methods block.
+class BamConverter {
  public:
-  virtual ~CramConverter() = default;
+  virtual ~BamConverter() = default;
+  virtual bool WritesCram() const = 0;
   virtual absl::StatusOr<std::string> ConvertHeader(std::string_view bam) const = 0;
   virtual absl::StatusOr<std::string> ConvertRecords(std::string_view bam_records,
                                                      const proto::CramInput& input) const = 0;
@@ -44,15 +41,19 @@ class OutputEncoding {
   bool HasSeveralReadGroups() const { return request_.read_group_lines().size() > 1; }
 
   // Makes the tasks write sorted runs in place of their records.
-  void EnableSort() { request_.set_sort_step(EncodingRequest::WRITE_RUNS); }
+  void EnableSort(bool has_index) {
+    request_.set_sort_step(EncodingRequest::WRITE_RUNS);
+    has_index_ = has_index;
+  }
+  bool HasIndex() const { return has_index_; }
   void EnableDuplicateMarking() { request_.set_marks_duplicates(true); }
   bool IsSorted() const { return request_.sort_step() != EncodingRequest::NO_SORT; }
 
-  void EnableCram(const CramConverter& converter) {
-    cram_converter_ = &converter;
+  void EnableConversion(const BamConverter& converter) {
+    converter_ = &converter;
     request_.set_precedes_conversion(true);
   }
-  bool IsCram() const { return cram_converter_ != nullptr; }
+  bool IsCram() const { return converter_ != nullptr && converter_->WritesCram(); }
 
   void EnableFlagCounts() { request_.set_counts_flags(true); }
   // Takes the outputs in their order, and starts over with each `output_index` of 0. Those of a
@@ -98,8 +99,8 @@ class OutputEncoding {
   absl::StatusOr<std::string> EncodeText(EncodingRequest request, std::string_view text);
   // The result includes the records that precede the fork.
   absl::StatusOr<std::string> EncodeHeader(std::string_view task_header);
-  // Returns the start of a CRAM output, and nothing for other formats.
-  absl::StatusOr<std::string> EncodeCramHeader() const;
+  // Returns the start of a converted output, and nothing for any other.
+  absl::StatusOr<std::string> ConvertHeader() const;
   std::string GetSamHeader() const;
   absl::Status StartMerger();
   absl::StatusOr<std::string> EncodeWrapperOutput(std::string_view text);
@@ -114,7 +115,8 @@ class OutputEncoding {
   std::optional<OutputMerger> merger_;
   std::string merged_text_;
   proto::AlignRequest align_request_;
-  const CramConverter* cram_converter_ = nullptr;
+  const BamConverter* converter_ = nullptr;
+  bool has_index_ = false;
   FlagCounts flag_counts_;
 };
 

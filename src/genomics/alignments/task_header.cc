@@ -81,8 +81,8 @@ absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view 
   }
   const auto reference = std::ranges::mismatch(lines.references, output_lines.references).in1;
   if (needs_reference_order && reference != lines.references.end()) {
-    return MakeHeaderError(*reference,
-                           "has another index in the output's header, as only SAM output permits");
+    return MakeHeaderError(
+        *reference, "has another index in the output's header, as only unsorted SAM permits");
   }
   const auto read_group = std::ranges::mismatch(lines.read_groups, output_lines.read_groups).in1;
   if (needs_read_group_order && read_group != lines.read_groups.end()) {

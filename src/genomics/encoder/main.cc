@@ -143,6 +143,9 @@ absl::Status WriteSummary(const proto::EncodingSummary& summary) {
 
 absl::Status MergeRange(const EncodingRequest& request) {
   RangeMerger merger;
+  if (request.format() == EncodingRequest::TEXT) {
+    FF_RETURN_IF_ERROR(merger.SetSamHeader(request.sam_header()));
+  }
   FF_RETURN_IF_ERROR(WriteStandardOutput(
       request, std::bind_front(&RangeMerger::MergeSlices, &merger, STDIN_FILENO)));
   proto::EncodingSummary summary;

@@ -11,6 +11,7 @@
 #include "genomics/duplicates/duplicate_metrics.h"
 #include "genomics/encoder/index_builder.h"
 #include "genomics/encoder/run_record.h"
+#include "genomics/encoder/sam_encoder.h"
 
 namespace flockfork {
 namespace {
@@ -87,6 +88,34 @@ void AddToIndex(const bam1_t& record, uint64_t end_offset, std::vector<IndexEntr
 
 }  // namespace
 
+absl::Status RangeMerger::SetSamHeader(const std::string& text) {
+  sam_header_.reset(sam_hdr_parse(text.size(), text.c_str()));
+  return sam_header_ != nullptr ? absl::OkStatus()
+                                : absl::InvalidArgumentError("cannot parse the sorted SAM header");
+}
+
+absl::Status RangeMerger::WriteRecord(const bam1_t& record, BGZF* output) {
+  if (sam_header_ != nullptr) return WriteSamLine(record, output);
+  const int record_bytes = bam_write1(output, &record);
+  if (record_bytes < 0) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("cannot write the record of the read %s as BAM", bam_get_qname(&record)));
+  }
+  output_bytes_ += record_bytes;
+  AddToIndex(record, output_bytes_, index_entries_);
+  return absl::OkStatus();
+}
+
+absl::Status RangeMerger::WriteSamLine(const bam1_t& record, BGZF* output) {
+  // sam_format1 does not check the reference IDs.
+  if (std::max(record.core.tid, record.core.mtid) >= sam_hdr_nref(sam_header_.get()) ||
+      sam_format1(sam_header_.get(), &record, &sam_line_) < 0 || kputc('\n', &sam_line_) < 0) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("cannot write the record of the read %s as SAM", bam_get_qname(&record)));
+  }
+  return WriteToBgzf(output, {sam_line_.s, sam_line_.l});
+}
+
 absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
   const size_t input_bytes = lseek(input_fd, 0, SEEK_END);
   void* const mapping = mmap(nullptr, input_bytes, PROT_READ, MAP_SHARED, input_fd, 0);
@@ -115,18 +144,12 @@ absl::Status RangeMerger::MergeSlices(int input_fd, BGZF* output) {
       summary_.add_lost_file_ids(slice.file_id);
     }
   }
-  for (uint64_t offset = 0; !heap.empty() && summary_.lost_file_ids().empty();) {
+  while (!heap.empty() && summary_.lost_file_ids().empty()) {
     SliceCursor& cursor = *heap.top().second;
     heap.pop();
     cursor.MarkRecord(duplicate_ids, summary_);
-    const int record_bytes = bam_write1(output, &cursor.GetRecord());
-    if (record_bytes < 0) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "cannot write the record of the read %s as BAM", bam_get_qname(&cursor.GetRecord())));
-    }
-    offset += record_bytes;
+    FF_RETURN_IF_ERROR(WriteRecord(cursor.GetRecord(), output));
     statistics_.AddRecord(cursor.GetRecord());
-    AddToIndex(cursor.GetRecord(), offset, index_entries_);
     summary_.set_checksum(summary_.checksum() + ComputeRecordChecksum(cursor.GetRecord()));
     advance_cursor(cursor);
   }

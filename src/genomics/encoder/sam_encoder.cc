@@ -19,8 +19,8 @@ constexpr size_t kMaxParsedHeaderBytes = 64 << 10;
 absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
   if (const std::optional<SamFields> fields = SplitSamRecord(line)) return *fields;
   return absl::InvalidArgumentError(
-      absl::StrFormat("BAM, CRAM, --flagstat, read groups and tags need SAM, but the program "
-                      "wrote a line that is not SAM: \"%s\"; "
+      absl::StrFormat("BAM, CRAM, --sort, --flagstat, read groups and tags need SAM, but the "
+                      "program wrote a line that is not SAM: \"%s\"; "
                       "make it write SAM (-a for minimap2)",
                       absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
 }
@@ -209,7 +209,7 @@ absl::Status SamEncoder::CheckReferenceName(std::string_view name) {
   const std::string terminated_name(name);
   if (sam_hdr_name2tid(header_.get(), terminated_name.c_str()) >= 0) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
-      "BAM, CRAM or --flagstat output needs an @SQ header line for the reference sequence "
+      "BAM, CRAM, --sort or --flagstat needs an @SQ header line for the reference sequence "
       "\"%s\", but the program wrote none; make it write its whole SAM header",
       terminated_name));
 }

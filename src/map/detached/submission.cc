@@ -89,7 +89,7 @@ absl::Status AddArguments(const DetachedSubmission& submission, JobPathResolver&
                           proto::JobSpec& spec) {
   const MapOptions& options = submission.options;
   FF_ASSIGN_OR_RETURN(const std::string output_path,
-                      resolver.ResolveOutput(options.output_path, options.is_sorted));
+                      resolver.ResolveOutput(options.output_path, HasOutputIndex(options)));
   spec.add_arguments("--output=" + output_path);
   for (const std::string& input_value : options.input_values) {
     std::vector<std::string> lanes = SplitLanePaths(input_value);

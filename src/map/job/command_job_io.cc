@@ -6,7 +6,6 @@
 
 #include "genomics/duplicates/duplicate_metrics.h"
 #include "guest/cluster_handle.h"
-#include "job_output/stored_bytes.h"
 #include "map/checks/independence_check.h"
 #include "map/job/job_checks.h"
 #include "map/job/job_paths.h"
@@ -48,7 +47,7 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
       encoding_(std::move(destinations.encoding)),
       collection_(std::move(destinations.collection)),
       side_streams_(std::move(destinations.side_streams)) {
-  if (options_.is_sorted) encoding_.EnableSort();
+  if (options_.is_sorted) encoding_.EnableSort(HasOutputIndex(options_));
   if (options_.marks_duplicates) encoding_.EnableDuplicateMarking();
   if (!options_.flagstat_path.empty()) encoding_.EnableFlagCounts();
 }
@@ -64,8 +63,11 @@ absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {
     queue_.EnableResultLogs(options_.recorder->GetEpoch() > 1 ? ListLiveHostNames(client_)
                                                               : std::vector<std::string>());
   }
-  if (IsCramPath(options_.output_path))
-    encoding_.EnableCram(cram_output_.emplace(options_, queue_));
+  const FileFormat format = SelectFileFormat(options_);
+  if (format == FileFormat::kCram)
+    encoding_.EnableConversion(cram_output_.emplace(options_, queue_));
+  if (format == FileFormat::kText && options_.is_sorted)
+    encoding_.EnableConversion(sorted_sam_output_);
   state_.UpdateValue([this](JobProgress& progress) {
     progress.input_count = options_.input_values.size();
     progress.is_sorted = options_.is_sorted;
@@ -106,9 +108,7 @@ absl::Status CommandJobIo::StartMerge() {
   const std::string parent_output = MergedFiles::RestoreHeader(program_);
   FF_RETURN_IF_ERROR(encoding_.SetParentOutput(parent_output));
   if (encoding_.IsEnabled()) {
-    proto::StoredBytes bytes = EncodeBytes(parent_output, /*should_compress=*/true);
-    std::optional<JobFile> file;
-    MoveToJobFile(bytes, queue_.GetStorage().GetLease().GetClient(), file);
+    const proto::StoredBytes bytes = queue_.StoreSetting(parent_output);
     queue_.UpdateSettings([&](proto::JobSettings& job) { *job.mutable_parent_output() = bytes; });
   }
   return merged_files_.StartMerge(program_, std::move(options));

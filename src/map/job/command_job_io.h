@@ -15,6 +15,7 @@
 #include "map/job/job_queue.h"
 #include "map/job/output_driver.h"
 #include "map/job/pipeline_guard.h"
+#include "map/job/sorted_sam_output.h"
 
 namespace flockfork {
 
@@ -112,6 +113,7 @@ class CommandJobIo final : public JobIo {
   OutputIndex index_;
   OutputEncoding encoding_;
   std::optional<CramOutput> cram_output_;
+  const SortedSamOutput sorted_sam_output_{queue_};
   const std::shared_ptr<CollectionDirectory> collection_;
   const std::set<std::string> side_streams_;
   std::optional<OutputFile> report_stream_;

@@ -7,7 +7,6 @@
 #include "genomics/alignments/cram_conversion.h"
 #include "genomics/alignments/encoder_process.h"
 #include "genomics/reference/reference_scanner.h"
-#include "job_output/stored_bytes.h"
 #include "map/job/result_key.h"
 #include "storage/url.h"
 
@@ -36,9 +35,7 @@ absl::StatusOr<const CramOutput::Reference*> CramOutput::WaitForReference() cons
 void CramOutput::PublishPlan(const Reference& reference, proto::CramPlan plan) const {
   *plan.mutable_reference() = reference.layout->GetIndex();
   proto::CramSettings settings;
-  *settings.mutable_plan() = EncodeBytes(plan.SerializeAsString(), /*should_compress=*/true);
-  std::optional<JobFile> file;
-  MoveToJobFile(*settings.mutable_plan(), queue_.GetStorage().GetLease().GetClient(), file);
+  *settings.mutable_plan() = queue_.StoreSetting(plan.SerializeAsString());
   settings.set_is_sorted(options_.is_sorted);
   settings.set_digest(ComputeResultKey(absl::StrJoin(plan.reference().sequence_names(), " ") +
                                        absl::StrJoin(reference.md5_sums, "") +

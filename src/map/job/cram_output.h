@@ -10,13 +10,14 @@ namespace flockfork {
 
 // The controller's part in a CRAM output. It reads the reference on a thread of its own, beside the
 // program's load and the alignment. It must never be destroyed. Thread-safe.
-class CramOutput final : public CramConverter {
+class CramOutput final : public BamConverter {
  public:
   CramOutput(const MapOptions& options, JobQueue& queue);
 
   // Returns once the alignment tasks can be submitted. Those of a sort need no reference.
   absl::Status PrepareAlignTasks() const;
 
+  bool WritesCram() const override { return true; }
   // For a sort, this also prepares the merge tasks.
   absl::StatusOr<std::string> ConvertHeader(std::string_view bam) const override;
   absl::StatusOr<std::string> ConvertRecords(std::string_view bam_records,

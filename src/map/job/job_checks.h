@@ -4,6 +4,7 @@
 #include "genomics/alignments/output_encoding.h"
 #include "genomics/lanes/lane_paths.h"
 #include "map/checks/independence_check.h"
+#include "map/job/file_format.h"
 #include "map/job/map_job.h"
 
 namespace flockfork {
@@ -12,16 +13,11 @@ inline absl::StatusOr<OutputEncoding> SelectJobEncoding(const MapOptions& option
   const size_t lane_count = SplitLanePaths(options.input_values.at(0)).size();
   FF_ASSIGN_OR_RETURN(std::vector<ReadGroup> read_groups,
                       ParseReadGroups(options.read_group_values, lane_count));
-  const OutputFormat format = SelectOutputFormat(options.output_path);
-  if (options.is_sorted && format != EncodingRequest::BAM) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--sort needs --output NAME.bam or NAME.cram, not ", options.output_path));
-  }
-  if (IsCramPath(options.output_path) && options.reference_path.empty()) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("--output %s needs --reference with the FASTA file of the program's index",
-                        options.output_path));
-  }
+  FF_RETURN_IF_ERROR(CheckFileFormat(options));
+  const FileFormat file_format = SelectFileFormat(options);
+  OutputFormat format = EncodingRequest::BAM;  // CRAM and sorted SAM are converted from it.
+  if (file_format == FileFormat::kBgzf) format = EncodingRequest::BGZF;
+  if (file_format == FileFormat::kText && !options.is_sorted) format = EncodingRequest::TEXT;
   return OutputEncoding(format, std::move(read_groups), options.header_line_count);
 }
 

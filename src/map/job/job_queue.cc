@@ -8,6 +8,7 @@
 #include "client/forgotten_fork.h"
 #include "genomics/lanes/lane_paths.h"
 #include "guest/malloc_ptr.h"
+#include "job_output/stored_bytes.h"
 #include "map/job/fork_watcher.h"
 #include "map/job/result_key.h"
 #include "proto/map_task.pb.h"
@@ -176,6 +177,13 @@ void JobQueue::AttachFork(const std::string& fork_id, JobCallback<QueueResult> o
   });
 }
 
+proto::StoredBytes JobQueue::StoreSetting(std::string_view value) {
+  proto::StoredBytes bytes = EncodeBytes(value, /*should_compress=*/true);
+  std::optional<JobFile> file;
+  MoveToJobFile(bytes, storage_->GetLease().GetClient(), file);
+  return bytes;
+}
+
 void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   const PendingTask& task = pending_tasks_.at(task_id);
   PendingTask copy{.task_class = task.task_class,
@@ -188,6 +196,9 @@ void JobQueue::SendTask(uint64_t task_id, JobCallback<QueueResult> on_finish) {
   }
   if (task.task_class.kind == TaskKind::kAlign) {
     *copy.settings.mutable_parent_output() = settings_.parent_output();
+  }
+  if (task.task_class.kind == TaskKind::kMerge && settings_.has_sam_header()) {
+    *copy.settings.mutable_sam_header() = settings_.sam_header();
   }
   if (ConvertsToCram(task.task_class, settings_)) *copy.settings.mutable_cram() = settings_.cram();
   driver_.RunOnWorker(std::move(on_finish),

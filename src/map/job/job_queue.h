@@ -43,6 +43,8 @@ class JobQueue final : public QueueIo {
   // controller of the job has left on `hosts` finishes one equal task at once.
   void EnableResultLogs(std::span<const std::string> hosts);
   bool HasResultLogs() const { return logs_results_; }
+  // Returns `value` for a field of the settings. A large one goes to a job file of this host.
+  proto::StoredBytes StoreSetting(std::string_view value);
   void UpdateSettings(const std::function<void(proto::JobSettings&)>& update) {
     UpdateCondition([&] { update(settings_); });
   }

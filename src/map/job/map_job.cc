@@ -159,7 +159,7 @@ absl::StatusOr<int> RunMapJob(const MapOptions& options, AdminClient client,
   }
   auto output = std::make_unique<OutputSink>(
       options.output_path,
-      DestinationOptions{options.recorder->GetEpoch(), /*has_index=*/options.is_sorted},
+      DestinationOptions{options.recorder->GetEpoch(), HasOutputIndex(options)},
       options.credentials, *options.recorder);
   FF_RETURN_IF_ERROR(output->OpenOutput());
   std::move(discard_collection).Cancel();

@@ -15,9 +15,12 @@
 
 namespace flockfork {
 
+enum class FileFormat { kText, kBgzf, kBam, kCram };
+
 struct MapOptions {
   std::vector<std::string> input_values;       // The lanes of one input, or of each of two mates.
   std::string output_path;                     // "-" is standard output.
+  std::optional<FileFormat> output_format;     // The value of --output-format.
   std::string report_path;                     // Empty for no report.
   std::optional<std::string> collection_path;  // The value of --collect-directory.
   std::optional<std::string> file_prefix;

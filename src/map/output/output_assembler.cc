@@ -85,14 +85,14 @@ absl::StatusOr<std::string> OutputAssembler::AppendRange(size_t range_index,
     sorted_header_ += blocks;
     if (encoding_.IsCram()) {
       cram_index_.emplace(sorted_header_.size());
-    } else {
+    } else if (encoding_.HasIndex()) {
       FF_RETURN_IF_ERROR(bam_index_.StartIndex(sorted_header_));
     }
   }
   const uint64_t range_bytes = output.summary->output().size_bytes();
   if (cram_index_.has_value()) {
     cram_index_->AddRange(output.details, range_bytes);
-  } else {
+  } else if (encoding_.HasIndex()) {
     FF_RETURN_IF_ERROR(bam_index_.AddRange(output.details, range_bytes));
   }
   encoding_.AddFlagCounts(range_index, *output.summary);
@@ -108,7 +108,7 @@ absl::StatusOr<std::string> OutputAssembler::WriteOutput(std::string literal,
 }
 
 absl::StatusOr<OutputIndex> OutputAssembler::FinishIndex() {
-  if (!encoding_.IsSorted()) return OutputIndex();
+  if (!encoding_.HasIndex()) return OutputIndex();
   if (cram_index_.has_value()) return OutputIndex{".crai", cram_index_->FinishIndex()};
   FF_ASSIGN_OR_RETURN(std::string content, bam_index_.FinishIndex());
   const bool is_bai = content.starts_with("BAI");
