@@ -8,7 +8,7 @@
 #include "local/host_directories.h"
 #include "local/running_pool.h"
 #include "protocol/guest_protocol.h"
-#include "storage/http_client.h"
+#include "storage/http/http_client.h"
 
 namespace flockfork {
 namespace {

@@ -10,6 +10,7 @@
 
 #include "base/text_file.h"
 #include "storage/aws_profile.h"
+#include "storage/s3_request.h"
 #include "storage/url.h"
 
 namespace flockfork {
@@ -41,9 +42,7 @@ absl::Status CheckS3Settings(const proto::StorageCredentials& credentials) {
     return absl::InvalidArgumentError(
         "AWS_ACCESS_KEY_ID and AWS_SESSION_TOKEN must contain no space or control character");
   }
-  if (!std::ranges::all_of(credentials.region(), [](char character) {
-        return absl::ascii_isalnum(character) || character == '-' || character == '_';
-      })) {
+  if (!IsRegionName(credentials.region())) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "AWS_REGION is \"%s\", which is not a region's name", credentials.region()));
   }

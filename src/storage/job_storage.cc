@@ -27,7 +27,7 @@ absl::StatusOr<std::optional<proto::Location>> JobStorage::ResolveInput(const st
 absl::StatusOr<std::string> JobStorage::ConfirmInputVersion(const std::string& name,
                                                             const std::string* earlier_version,
                                                             InputRole role) {
-  FF_ASSIGN_OR_RETURN(const Input* const input, FindInput(name, role));
+  FF_ASSIGN_OR_RETURN(Input* const input, FindInput(name, role));
   if (!input->fd.IsValid() && !input->url_description.supports_ranges) {
     return absl::UnavailableError(absl::StrFormat(
         "input %s has changed into a stream, which has no version", RedactUrl(name)));
@@ -43,11 +43,12 @@ absl::StatusOr<std::string> JobStorage::ConfirmInputVersion(const std::string& n
     earlier.set_name(name);
     *earlier.mutable_shared_file()->mutable_path() = input->file_version.shared_file().path();
     FF_RETURN_IF_ERROR(CheckFileIdentity(earlier, input->fd.Get()));
-  } else if (version.size_bytes() != earlier.size_bytes() || version.etag() != earlier.etag() ||
-             version.last_modified() != earlier.last_modified()) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("input %s has changed or been replaced during the job; run the job again",
-                        RedactUrl(name)));
+  } else {
+    UrlDescription description = input->url_description;
+    FF_RETURN_IF_ERROR(SelectUrlVersion(earlier, description, GetAccess()));
+    const absl::MutexLock lock(&mutex_);
+    input->url_description = description;
+    if (input->location.has_value()) input->location = description.location;
   }
   return *earlier_version;
 }
@@ -95,7 +96,7 @@ absl::Status JobStorage::CheckInputPaths() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<const JobStorage::Input*> JobStorage::FindInput(const std::string& name,
+absl::StatusOr<JobStorage::Input*> JobStorage::FindInput(const std::string& name,
                                                                InputRole role) {
   const absl::MutexLock lock(&mutex_);
   std::map<std::string, Input>& inputs = role == InputRole::kLane ? inputs_ : references_;

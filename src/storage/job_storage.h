@@ -46,7 +46,8 @@ class JobStorage {
   absl::StatusOr<std::optional<proto::Location>> ResolveInput(const std::string& name,
                                                               InputRole role = InputRole::kLane);
   // Returns the version of that lane, without names or secrets, for a later controller. Fails if
-  // the lane has none, or another one than `earlier_version`, unless that is null.
+  // the lane has none, or another one than `earlier_version`, unless that is null. Call it before
+  // the first read, which then uses `earlier_version` among those of the mirrors of a URL.
   absl::StatusOr<std::string> ConfirmInputVersion(const std::string& name,
                                                   const std::string* earlier_version,
                                                   InputRole role = InputRole::kLane);
@@ -80,7 +81,7 @@ class JobStorage {
     proto::Location file_version;
   };
 
-  absl::StatusOr<const Input*> FindInput(const std::string& name, InputRole role);
+  absl::StatusOr<Input*> FindInput(const std::string& name, InputRole role);
   absl::StatusOr<Input> OpenUrl(const std::string& url) const;
   absl::StatusOr<Input> OpenFile(const std::string& path, InputRole role);
 

@@ -9,8 +9,10 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <thread>
 
 #include "base/random.h"
+#include "base/sleep.h"
 #include "storage/s3_request.h"
 #include "storage/uploads/s3_object.h"
 
@@ -20,6 +22,12 @@ namespace {
 constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
 constexpr uint64_t kMaxPartBytes = uint64_t{5} << 30;
 constexpr uint32_t kMaxPartCount = 10'000;
+// MinIO sends no byte during a completion, and drops all parts if the client disconnects. So this
+// timeout is only for a server that hangs although its host answers.
+constexpr Duration kCompletionTimeout = 600s;
+constexpr Duration kCompletionTimeoutPerPart = 1s;
+constexpr Duration kPublicationPollInterval = 10s;
+constexpr char kConflictText[] = "a concurrent request has ended the upload";
 
 // MD5 is slower than the network, so parts have it only once a server has asked for it.
 ABSL_CONST_INIT std::atomic<bool> sends_content_md5 = false;
@@ -91,10 +99,10 @@ class S3Output final : public DestinationStorage {
                            const OutputIndex& /*index*/) const override {
     const std::string part_list = FormatPartList(parts);
     FF_ASSIGN_OR_RETURN(HttpRequest request, MakeUploadRequest("POST", {}, part_list));
-    request.is_slow = true;
+    request.timeouts.slow_reply =
+        kCompletionTimeout + std::ssize(parts) * kCompletionTimeoutPerPart;
     if (!commit_condition_.empty()) request.headers.push_back(commit_condition_);
-    const absl::Status status =
-        CallUpload(request, RequireXmlRoot("CompleteMultipartUploadResult")).status();
+    const absl::Status status = SendCompletion(request);
     if (status.ok()) return status;
     // An earlier attempt, whose reply was lost, or another process may have completed it.
     FF_ASSIGN_OR_RETURN(const bool is_published, IsPublished());
@@ -144,9 +152,12 @@ class S3Output final : public DestinationStorage {
       return absl::AbortedError(status.message());
     }
     if (code == "InvalidPart") return absl::DataLossError(status.message());
+    if (response.status_code == 409 && !IsHostStorageError(status)) {
+      return absl::AbortedError(absl::StrCat(kConflictText, ": ", status.message()));
+    }
     const bool may_be_refused_condition =
         !commit_condition_.empty() &&
-        std::ranges::count(std::array{400, 409, 412, 501}, response.status_code) > 0;
+        std::ranges::count(std::array{400, 412, 501}, response.status_code) > 0;
     return may_be_refused_condition ? absl::AlreadyExistsError(status.message()) : status;
   }
 
@@ -155,6 +166,24 @@ class S3Output final : public DestinationStorage {
     FF_ASSIGN_OR_RETURN(HttpResponse response, SendS3Request(request, is_complete, access_));
     FF_RETURN_IF_ERROR(CheckUploadResponse(response));
     return response;
+  }
+
+  // Returns Cancelled once the object is published, since the reply can be lost without an error.
+  absl::Status SendCompletion(const HttpRequest& request) const {
+    std::stop_source stop_source;
+    const std::stop_callback forward_stop(access_.stop_token, [&] { stop_source.request_stop(); });
+    const std::jthread poller([&](const std::stop_token& stop_token) {
+      const StorageAccess access{.credentials = access_.credentials, .stop_token = stop_token};
+      while (SleepUnlessStopped(kPublicationPollInterval, stop_token)) {
+        if (S3Output(destination_, access).IsPublished().value_or(false))
+          stop_source.request_stop();
+      }
+    });
+    const StorageAccess access{.credentials = access_.credentials,
+                               .stop_token = stop_source.get_token()};
+    return S3Output(destination_, access, commit_condition_)
+        .CallUpload(request, RequireXmlRoot("CompleteMultipartUploadResult"))
+        .status();
   }
 
   absl::StatusOr<bool> IsPublished() const {
@@ -172,7 +201,9 @@ class S3Output final : public DestinationStorage {
 
 absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess& access) {
   proto::Destination::S3Upload& upload = *destination.mutable_s3_upload();
-  upload.set_object_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
+  if (upload.object_id().empty()) {
+    upload.set_object_id(absl::StrFormat("%016x", GenerateRandom<uint64_t>()));
+  }
   FF_ASSIGN_OR_RETURN(HttpRequest request, MakeS3Request("POST", destination.name(),
                                                          access.credentials, {{"uploads", ""}}));
   request.headers.push_back(absl::StrCat(kObjectIdHeader, ": ", upload.object_id()));
@@ -190,6 +221,10 @@ absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess&
   destination.set_max_part_bytes(kMaxPartBytes);
   destination.set_max_part_count(kMaxPartCount);
   return absl::OkStatus();
+}
+
+bool IsUploadConflict(const absl::Status& status) {
+  return absl::IsAborted(status) && absl::StrContains(status.message(), kConflictText);
 }
 
 std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& destination,

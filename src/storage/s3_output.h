@@ -13,8 +13,11 @@ namespace flockfork {
 // The parts that a server has, by their indexes.
 using StoredParts = std::map<uint32_t, proto::PartReceipt>;
 
-// Completes `destination`, which has its name.
+// Completes `destination`, which has its name. If it has an upload, the new one has its object ID.
 absl::Status BeginS3Output(proto::Destination& destination, const StorageAccess& access);
+
+// Returns whether `status` is the Aborted of a reply with status 409. AWS then needs a new upload.
+bool IsUploadConflict(const absl::Status& status);
 
 // The result must not outlive the arguments.
 std::unique_ptr<DestinationStorage> OpenS3Output(const proto::Destination& destination,

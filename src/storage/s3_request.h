@@ -1,14 +1,11 @@
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <map>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "storage/http_client.h"
+#include "storage/http/http_client.h"
 
 namespace flockfork {
 
@@ -32,14 +29,18 @@ bool HasNoContent(const HttpResponse& response);
 // Returns a check for a well-formed document whose root is `name`.
 ReplyCheck RequireXmlRoot(const std::string& name);
 
-// Like SendHttpRequest. Repeats a few times, and then fails, while a reply fails `is_complete`.
+// Like SendHttpRequest, but continues in the bucket's region if the reply names another one. Later
+// requests start there. Repeats a few times, and then fails, while a reply fails `is_complete`,
+// which can be null.
 absl::StatusOr<HttpResponse> SendS3Request(HttpRequest request, const ReplyCheck& is_complete,
                                            const StorageAccess& access);
+
+// Returns whether `region` can be a part of a host name.
+bool IsRegionName(std::string_view region);
 
 // Returns a code such as "NoSuchKey", or nothing. A response with status 200 can have one too.
 std::string FindS3ErrorCode(const HttpResponse& response);
 
-std::optional<absl::Time> ParseServerTime(const HttpResponse& response);
 // Whether this host's clock explains a status 403. The reply to HEAD has no error code.
 bool HasSkewedClock(const HttpResponse& response);
 

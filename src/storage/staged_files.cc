@@ -271,6 +271,12 @@ absl::Status FileStager::StageOldIndexes(const std::string& url, const std::stri
   return absl::OkStatus();
 }
 
+void FileStager::ReplaceOutputUpload(const proto::Destination& destination) {
+  UpdateFiles([&](StagedFiles& files) {
+    files.mutable_output()->set_object_id(destination.s3_upload().object_id());
+  });
+}
+
 // A placeholder must not replace another job's index, of which there is no backup.
 absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) {
   for (int attempt_count = 1;; ++attempt_count) {

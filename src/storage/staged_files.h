@@ -37,6 +37,9 @@ class FileStager {
   absl::Status StageIndex(const proto::Destination& destination, const OutputIndex& index,
                           const StorageAccess& access);
 
+  // Follows the replacement of the upload of StageIndex by `destination`.
+  void ReplaceOutputUpload(const proto::Destination& destination);
+
   // Must directly precede the output's commit. DiscardStagedFiles reverts it.
   absl::Status InvalidateOldIndexes(const StorageAccess& access);
   // Like PublishStagedFiles and DiscardStagedFiles, but these write a lost part again.

@@ -1,25 +1,32 @@
 #include "storage/url_input.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <zlib.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "base/sleep.h"
 #include "base/socket_io.h"
 #include "base/socket_pair.h"
 #include "storage/s3_request.h"
 #include "storage/url.h"
+#include "storage/url_version.h"
 
 namespace flockfork {
 namespace {
 
 constexpr int kOk = 200;
 constexpr int kPartialContent = 206;
+constexpr int kNotFound = 404;
 constexpr int kPreconditionFailed = 412;
 constexpr int kRangeNotSatisfiable = 416;
 constexpr uint64_t kStreamRangeBytes = uint64_t{8} << 20;
 constexpr int kMaxDownloadCount = 5;
+// A reply that starts further before its range is used only after this many repetitions.
+constexpr uint64_t kMaxSkippedBytes = uint64_t{1} << 20;
+constexpr int kMaxIgnoredRangeCount = 3;
 
 absl::Status AddInputName(const absl::Status& status, const proto::Location& location) {
   return AddContext(status, "cannot read input " + location.name());
@@ -32,7 +39,9 @@ bool HasContent(const HttpResponse& response) {
 
 absl::Status MakeChangeError() {
   return absl::FailedPreconditionError(
-      "it has changed or been replaced during the job; run the job again");
+      "the server no longer sends the job's version of it: either it has changed or been replaced "
+      "during the job, or the server's mirrors differ in ETag or Last-Modified; run the job again, "
+      "with the URL of one mirror if there are several");
 }
 
 absl::StatusOr<HttpRequest> MakeGetRequest(const proto::Location& location,
@@ -55,27 +64,14 @@ absl::Status CheckResponse(const proto::Location& location, const HttpResponse& 
   return MakeResponseError(
       response,
       absl::StrCat(
-          "status ", response.status_code, response.status_code == 404 ? ", not found" : "",
+          "status ", response.status_code, response.status_code == kNotFound ? ", not found" : "",
           is_denied ? ", access denied; the URL's credentials are missing, wrong or expired" : ""));
 }
 
-// Returns the size of the whole resource, if `response` states it.
-std::optional<uint64_t> FindResourceSize(const HttpResponse& response) {
-  // A transfer encoding overrides the length.
-  std::string text =
-      response.headers.contains("transfer-encoding") ? "" : response.GetHeader("content-length");
-  if (response.status_code != kOk) {
-    text = response.GetHeader("content-range");
-    text.erase(0, text.find('/')).erase(0, 1);
-  }
-  uint64_t size_bytes = 0;
-  return absl::SimpleAtoi(text, &size_bytes) ? std::optional(size_bytes) : std::nullopt;
-}
-
-// A weak ETag never satisfies If-Match.
-std::string GetStrongEtag(const HttpResponse& response) {
-  const std::string etag = response.GetHeader("etag");
-  return etag.starts_with("W/") ? "" : etag;
+absl::StatusOr<HttpResponse> SendGetRequest(const HttpRequest& request,
+                                            const StorageAccess& access) {
+  return request.IsS3() ? SendS3Request(request, /*is_complete=*/nullptr, access)
+                        : SendHttpRequest(request, access);
 }
 
 absl::StatusOr<HttpResponse> FetchFirstByte(const proto::Location& location, bool uses_range,
@@ -87,12 +83,36 @@ absl::StatusOr<HttpResponse> FetchFirstByte(const proto::Location& location, boo
   request.consume_body = [](const HttpResponse&, uint64_t offset, std::string_view bytes) {
     return offset + bytes.size() <= 1;
   };
-  return SendHttpRequest(request, access);
+  return SendGetRequest(request, access);
+}
+
+// Repeats the request if another reply can allow ranges that `response` does not.
+absl::StatusOr<HttpResponse> FetchFirstRange(const proto::Location& location,
+                                             const StorageAccess& access) {
+  FF_ASSIGN_OR_RETURN(HttpResponse response, FetchFirstByte(location, /*uses_range=*/true, access));
+  const bool has_validator =
+      response.headers.contains("etag") || response.headers.contains("last-modified");
+  // A cache can ignore the range of the request that fills it.
+  if (response.status_code == kOk && has_validator && FindResourceSize(response) > 1) {
+    FF_ASSIGN_OR_RETURN(HttpResponse later, FetchFirstByte(location, /*uses_range=*/true, access));
+    if (later.status_code == kPartialContent) response = std::move(later);
+  }
+  if (!HasRecentModification(response)) return response;
+  // S3 always has an ETag.
+  if (response.status_code == kPartialContent && !location.has_s3_object()) {
+    if (!SleepUnlessStopped(1s, access.stop_token)) return absl::CancelledError();
+    FF_ASSIGN_OR_RETURN(HttpResponse later, FetchFirstByte(location, /*uses_range=*/true, access));
+    // A cache repeats its Date.
+    if (later.GetHeader("last-modified") == response.GetHeader("last-modified")) return later;
+    response = std::move(later);
+  }
+  response.headers.erase("last-modified");
+  return response;
 }
 
 absl::Status FetchVersion(UrlDescription& description, const StorageAccess& access) {
   proto::Location& location = description.location;
-  FF_ASSIGN_OR_RETURN(HttpResponse response, FetchFirstByte(location, /*uses_range=*/true, access));
+  FF_ASSIGN_OR_RETURN(HttpResponse response, FetchFirstRange(location, access));
   description.has_private_server = response.has_private_server;
   std::optional<uint64_t> size_bytes = FindResourceSize(response);
   // Only a reply to a request without a range shows that the resource is empty.
@@ -106,9 +126,9 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
   location.set_size_bytes(size_bytes.value_or(0));
   const bool is_empty = size_bytes.value_or(1) == 0 && !description.has_bytes;
   description.has_size = is_empty || location.size_bytes() > 0;
-  location.set_etag(GetStrongEtag(response));
-  if (location.etag().empty()) location.set_last_modified(response.GetHeader("last-modified"));
-  const bool has_version = !location.etag().empty() || !location.last_modified().empty();
+  location.set_etag(response.GetHeader("etag"));
+  location.set_last_modified(response.GetHeader("last-modified"));
+  const bool has_version = IsStrongEtag(location.etag()) || !location.last_modified().empty();
   if (is_empty && location.has_s3_object() && !has_version) {
     return absl::UnavailableError("the server's reply has neither content nor an ETag");
   }
@@ -118,53 +138,124 @@ absl::Status FetchVersion(UrlDescription& description, const StorageAccess& acce
   return absl::OkStatus();
 }
 
-// Returns the number of bytes that the server has sent, which can limit the size of a range.
-absl::StatusOr<size_t> FetchRangeStart(const proto::Location& location, uint64_t offset,
-                                       std::span<char> destination, const StorageAccess& access) {
-  FF_ASSIGN_OR_RETURN(HttpRequest request, MakeGetRequest(location, access.credentials));
-  const std::string range = absl::StrCat(offset, "-", offset + destination.size() - 1);
-  const bool has_etag = !location.etag().empty();
-  request.headers.push_back("Range: bytes=" + range);
-  request.headers.push_back(has_etag ? "If-Match: " + location.etag()
-                                     : "If-Unmodified-Since: " + location.last_modified());
-  request.consume_body = [&](const HttpResponse&, uint64_t body_offset, std::string_view bytes) {
-    if (body_offset + bytes.size() > destination.size()) return false;
-    std::ranges::copy(bytes, destination.subspan(body_offset).begin());
-    return true;
-  };
-  request.is_temporary_error = [&, is_temporary_error =
-                                       request.is_temporary_error](const HttpResponse& reply) {
-    const bool is_truncated =
-        HasContent(reply) && reply.IsDelimitedByClose() && reply.body_bytes < destination.size();
-    return is_truncated || (is_temporary_error != nullptr && is_temporary_error(reply));
-  };
-  FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
-  FF_RETURN_IF_ERROR(CheckResponse(location, response, access.credentials));
-  // Some servers ignore conditions.
-  if (has_etag ? response.GetHeader("etag") != location.etag()
-               : response.GetHeader("last-modified") != location.last_modified()) {
-    return MakeChangeError();
+struct ByteRange {
+  uint64_t start = 0;
+  uint64_t end = 0;  // Exclusive.
+};
+
+// Returns the part of the resource that the body of `response` has.
+std::optional<ByteRange> FindBodyRange(const HttpResponse& response, uint64_t size_bytes) {
+  if (!response.headers.contains("content-range")) {
+    return response.status_code == kOk ? std::optional(ByteRange{0, size_bytes}) : std::nullopt;
   }
-  const auto format_range = [&](uint64_t size_bytes) {
-    return absl::StrCat("bytes ", offset, "-", offset + size_bytes - 1, "/", location.size_bytes());
-  };
-  const uint64_t body_bytes = response.body_bytes;
-  const bool is_whole = body_bytes == location.size_bytes() && response.status_code == kOk;
-  if (body_bytes > 0 && body_bytes <= destination.size() &&
-      (is_whole || response.GetHeader("content-range") == format_range(body_bytes))) {
-    return body_bytes;
+  const std::vector<std::string> fields =
+      absl::StrSplit(response.GetHeader("content-range"), absl::ByAnyChar(" -/"));
+  ByteRange range;
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &range.start) ||
+      !absl::SimpleAtoi(fields[2], &range.end) || range.end++ >= size_bytes) {
+    return std::nullopt;
   }
-  return absl::FailedPreconditionError(
-      absl::StrFormat("it has changed during the job, or the server ignores ranges: a request for "
-                      "\"%s\" got \"%s\"",
-                      format_range(destination.size()), response.GetHeader("content-range")));
+  const bool has_other_length =
+      response.headers.contains("content-length") &&
+      !response.headers.contains("transfer-encoding") &&
+      response.GetHeader("content-length") != absl::StrCat(range.end - range.start);
+  return has_other_length ? std::nullopt : std::optional(range);
 }
+
+// Reads a prefix of a range from a reply that has the version of `location`. A server can shorten,
+// widen or ignore the range, and a connection can break or be replaced.
+class RangeRead {
+ public:
+  RangeRead(const proto::Location& location, uint64_t offset, std::span<char> destination)
+      : location_(location), offset_(offset), destination_(destination) {}
+
+  // Returns the size of the prefix, which is not 0.
+  absl::StatusOr<size_t> FetchPrefix(const StorageAccess& access) {
+    FF_ASSIGN_OR_RETURN(HttpResponse response, SendRequest(/*has_condition=*/true, access));
+    // A cache that rewrites or drops the ETag refuses the condition for an unchanged input.
+    if (response.status_code == kPreconditionFailed) {
+      FF_ASSIGN_OR_RETURN(response, SendRequest(/*has_condition=*/false, access));
+    }
+    if (const size_t byte_count = CountCopiedBytes(response); byte_count > 0) return byte_count;
+    FF_RETURN_IF_ERROR(CheckResponse(location_, response, access.credentials));
+    const VersionMatch match = CompareVersions(location_, response);
+    if (match == VersionMatch::kOther) return MakeChangeError();
+    if (match == VersionMatch::kUnknown) {
+      return absl::UnavailableError(
+          "the server's replies lack the ETag and the Last-Modified that show its version");
+    }
+    return absl::UnavailableError(absl::StrFormat(
+        "a request for \"%s\" got status %d, Content-Range \"%s\" and %d bytes", FormatRange(),
+        response.status_code, response.GetHeader("content-range"), response.body_bytes));
+  }
+
+ private:
+  uint64_t GetEnd() const { return offset_ + destination_.size(); }
+  std::string FormatRange() const { return absl::StrCat("bytes=", offset_, "-", GetEnd() - 1); }
+
+  absl::StatusOr<HttpResponse> SendRequest(bool has_condition, const StorageAccess& access) {
+    FF_ASSIGN_OR_RETURN(HttpRequest request, MakeGetRequest(location_, access.credentials));
+    request.headers.push_back("Range: " + FormatRange());
+    if (has_condition) {
+      request.headers.push_back(IsStrongEtag(location_.etag())
+                                    ? "If-Match: " + location_.etag()
+                                    : "If-Unmodified-Since: " + location_.last_modified());
+    }
+    request.resumable_bytes = destination_.size();
+    request.consume_body = std::bind_front(&RangeRead::CopyBytes, this);
+    request.is_from_wrong_server = [&](const HttpResponse& reply) {
+      if (reply.status_code == kPreconditionFailed) return !has_condition;
+      return HasContent(reply)
+                 ? CountCopiedBytes(reply) == 0
+                 : reply.status_code == kNotFound || reply.status_code == kRangeNotSatisfiable;
+    };
+    return SendGetRequest(request, access);
+  }
+
+  // Returns nothing if `reply` is of no use.
+  std::optional<ByteRange> SelectBodyRange(const HttpResponse& reply) {
+    if (!HasContent(reply) || CompareVersions(location_, reply) != VersionMatch::kSame) return {};
+    const std::optional<ByteRange> range = FindBodyRange(reply, location_.size_bytes());
+    if (!range.has_value() || range->start > offset_ || range->end <= offset_) return {};
+    const bool is_distant = offset_ - range->start > kMaxSkippedBytes;
+    return is_distant && ++ignored_range_count_ <= kMaxIgnoredRangeCount ? std::nullopt : range;
+  }
+
+  bool CopyBytes(const HttpResponse& reply, uint64_t body_offset, std::string_view bytes) {
+    if (body_offset == 0) body_range_ = SelectBodyRange(reply);
+    if (!body_range_.has_value()) return false;
+    const uint64_t bytes_start = body_range_->start + body_offset;
+    const uint64_t start = std::max(bytes_start, offset_);
+    const uint64_t end = std::min(bytes_start + bytes.size(), GetEnd());
+    if (start < end) {
+      std::ranges::copy(bytes.substr(start - bytes_start, end - start),
+                        destination_.subspan(start - offset_).begin());
+    }
+    return bytes_start + bytes.size() <= GetEnd();
+  }
+
+  size_t CountCopiedBytes(const HttpResponse& reply) const {
+    if (!HasContent(reply) || reply.body_bytes == 0 || !body_range_.has_value()) return 0;
+    const uint64_t end = body_range_->start + reply.body_bytes;
+    // Without a size, only a body that is longer than the range shows that it starts at offset 0.
+    const bool has_known_start = reply.headers.contains("content-range") ||
+                                 FindResourceSize(reply).has_value() || end >= GetEnd();
+    if (!has_known_start || end > body_range_->end) return 0;
+    return std::clamp(end, offset_, GetEnd()) - offset_;
+  }
+
+  const proto::Location& location_;
+  const uint64_t offset_;
+  const std::span<char> destination_;
+  std::optional<ByteRange> body_range_;  // Of the last reply with a body.
+  int ignored_range_count_ = 0;
+};
 
 absl::Status FetchRange(const proto::Location& location, uint64_t offset,
                         std::span<char> destination, const StorageAccess& access) {
   while (!destination.empty()) {
     FF_ASSIGN_OR_RETURN(const size_t byte_count,
-                        FetchRangeStart(location, offset, destination, access));
+                        RangeRead(location, offset, destination).FetchPrefix(access));
     offset += byte_count;
     destination = destination.subspan(byte_count);
   }
@@ -247,9 +338,12 @@ class UrlStream final : public InputStream {
       delivered = received;
       return true;
     };
+    request.is_from_wrong_server = [this](const HttpResponse& reply) {
+      return HasContent(reply) && HasOtherVersion(reply);
+    };
     std::optional<uint64_t> unconfirmed_bytes;
     for (int attempt = 0; attempt < kMaxDownloadCount; ++attempt) {
-      FF_ASSIGN_OR_RETURN(const HttpResponse response, SendHttpRequest(request, access));
+      FF_ASSIGN_OR_RETURN(const HttpResponse response, SendGetRequest(request, access));
       FF_RETURN_IF_ERROR(CheckResponse(description_.location, response, access.credentials));
       if (HasOtherVersion(response)) return MakeChangeError();
       const uint64_t body_bytes = response.body_bytes;
@@ -277,9 +371,9 @@ class UrlStream final : public InputStream {
   // Last-Modified is not compared, because generated content has the time of each request.
   bool HasOtherVersion(const HttpResponse& response) const {
     const proto::Location& location = description_.location;
-    const std::string etag = GetStrongEtag(response);
+    const std::string etag = response.GetHeader("etag");
     const std::optional<uint64_t> size_bytes = FindResourceSize(response);
-    return (!etag.empty() && !location.etag().empty() && etag != location.etag()) ||
+    return (IsStrongEtag(etag) && IsStrongEtag(location.etag()) && etag != location.etag()) ||
            (description_.has_size && size_bytes.has_value() && size_bytes != location.size_bytes());
   }
 
@@ -312,6 +406,21 @@ absl::Status ReadUrlRange(const proto::Location& location, uint64_t offset,
   if (!IsHostStorageError(status)) return status;
   return absl::UnavailableError(absl::StrCat(
       status.message(), "; if only the submitting host reaches it, use --data-path submitter"));
+}
+
+absl::Status SelectUrlVersion(const proto::Location& version, UrlDescription& description,
+                              const StorageAccess& access) {
+  proto::Location& location = description.location;
+  const bool has_same_size = location.size_bytes() == version.size_bytes();
+  const bool is_same = CompareVersions(location, version) == VersionMatch::kSame;
+  location.set_size_bytes(version.size_bytes());
+  location.set_etag(version.etag());
+  location.set_last_modified(version.last_modified());
+  if (is_same || version.size_bytes() == 0) {
+    return AddInputName(has_same_size ? absl::OkStatus() : MakeChangeError(), location);
+  }
+  char byte = 0;
+  return AddInputName(FetchRange(location, /*offset=*/0, {&byte, 1}, access), location);
 }
 
 absl::StatusOr<std::unique_ptr<InputStream>> OpenUrlStream(

@@ -23,6 +23,10 @@ struct UrlDescription {
 
 absl::StatusOr<UrlDescription> DescribeUrl(const std::string& url, const StorageAccess& access);
 
+// Gives `description` the `version` of an earlier one. Fails if no mirror has that version.
+absl::Status SelectUrlVersion(const proto::Location& version, UrlDescription& description,
+                              const StorageAccess& access);
+
 absl::Status ReadUrlRange(const proto::Location& location, uint64_t offset,
                           std::span<char> destination, const StorageAccess& access);
 

@@ -1,14 +1,13 @@
 #include "storage/url_input.h"
 
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
 #include <future>
 
-#include "base/socket_io.h"
 #include "base/test_support.h"
+#include "storage/http/test_server.h"
 
 namespace flockfork {
 namespace {
@@ -21,12 +20,6 @@ enum class ServerKind : uint8_t { kRanges, kS3, kLength, kChunks, kClose, kRejec
 
 // Maps the regular reply to the bytes that are sent before the connection is closed.
 using ReplyFault = std::function<std::string(const std::string& reply)>;
-
-std::string FormatReply(const std::string& status, const std::string& headers = "",
-                        const std::string& body = "") {
-  return absl::StrFormat("HTTP/1.1 %s\r\nConnection: close\r\n%sContent-Length: %d\r\n\r\n%s",
-                         status, headers, body.size(), body);
-}
 
 std::string AnswerRequest(ServerKind kind, const std::string& content, const std::string& request) {
   const size_t range_offset = request.find("Range: bytes=");
@@ -50,42 +43,6 @@ std::string AnswerRequest(ServerKind kind, const std::string& content, const std
       "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n",
       content.empty() ? "" : absl::StrFormat("%x\r\n%s\r\n", content.size(), content), "0\r\n\r\n");
 }
-
-// Answers one request on each connection to a loopback port.
-class TestServer {
- public:
-  explicit TestServer(std::function<std::string(const std::string& request)> answer_request) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    socklen_t address_bytes = sizeof address;
-    auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
-    FF_CHECK(bind(listener_.Get(), generic_address, address_bytes) == 0);
-    FF_CHECK(listen(listener_.Get(), SOMAXCONN) == 0);
-    FF_CHECK(getsockname(listener_.Get(), generic_address, &address_bytes) == 0);
-    url_ = absl::StrCat("http://127.0.0.1:", ntohs(address.sin_port));
-    thread_ = std::jthread([this, answer_request = std::move(answer_request)] {
-      while (true) {
-        const UniqueFd connection(accept4(listener_.Get(), nullptr, nullptr, SOCK_CLOEXEC));
-        if (!connection.IsValid()) return;
-        std::string request;
-        for (char byte = 0;
-             !request.ends_with("\r\n\r\n") && read(connection.Get(), &byte, 1) > 0;) {
-          request += byte;
-        }
-        const std::string reply = answer_request(request);
-        SendAll(connection.Get(), reply.data(), reply.size());
-      }
-    });
-  }
-  TestServer(const TestServer&) = delete;
-  ~TestServer() { shutdown(listener_.Get(), SHUT_RDWR); }
-
-  const std::string& GetUrl() const { return url_; }
-
- private:
-  const UniqueFd listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  std::string url_;
-  std::jthread thread_;
-};
 
 absl::StatusOr<std::string> DownloadUrl(const std::string& url, StorageAccess access = {}) {
   access.credentials.add_urls(url);
@@ -229,6 +186,225 @@ TEST(UrlInputTest, StreamOfAnotherVersionFails) {
     return FormatReply("200 OK", absl::StrCat("ETag: \"", ++request_count, "\"\r\n"), kContent);
   });
   EXPECT_THAT(DownloadUrl(server.GetUrl()).status().ToString(), HasSubstr("has changed"));
+}
+
+constexpr char kTime[] = "Last-Modified: Mon, 01 Jan 2024 00:00:00 GMT\r\n";
+constexpr char kLaterTime[] = "Last-Modified: Tue, 02 Jan 2024 00:00:00 GMT\r\n";
+
+std::string FormatEtag(const std::string& etag) { return "ETag: " + etag + "\r\n"; }
+
+std::string GenerateContent(size_t size_bytes) {
+  std::string content;
+  for (int number = 0; content.size() < size_bytes; ++number) absl::StrAppend(&content, number);
+  return content.substr(0, size_bytes);
+}
+
+std::string FormatRange(const std::string& content, size_t first, size_t last,
+                        const std::string& headers) {
+  return FormatReply(
+      "206 Part",
+      absl::StrFormat("%sContent-Range: bytes %d-%d/%d\r\n", headers, first, last, content.size()),
+      content.substr(first, last + 1 - first));
+}
+
+std::string AnswerRange(const std::string& request, const std::string& content,
+                        const std::string& headers) {
+  const std::string range = request.substr(request.find("bytes=") + strlen("bytes="));
+  return FormatRange(content, std::stoul(range), std::stoul(range.substr(range.find('-') + 1)),
+                     headers);
+}
+
+// A server whose first reply is regular, in front of a read of the second half of the content.
+class UrlRangeTest : public ::testing::Test {
+ protected:
+  // `answer_request` gets the index of each request after the first.
+  absl::StatusOr<std::string> ReadSecondHalf(
+      const std::function<std::string(const std::string& request, int index)>& answer_request) {
+    int index = -1;
+    const TestServer server([&](const std::string& request) {
+      return ++index == 0 ? AnswerRange(request, content_, headers_)
+                          : answer_request(request, index - 1);
+    });
+    StorageAccess access;
+    access.credentials.add_urls(server.GetUrl());
+    FF_ASSIGN_OR_RETURN(const UrlDescription description, DescribeUrl(server.GetUrl(), access));
+    std::string bytes(content_.size() / 2, '\0');
+    FF_RETURN_IF_ERROR(ReadUrlRange(description.location, bytes.size(), bytes, access));
+    return bytes;
+  }
+
+  void ExpectSecondHalf(const std::function<std::string(const std::string&, int)>& answer_request) {
+    const absl::StatusOr<std::string> bytes = ReadSecondHalf(answer_request);
+    ASSERT_TRUE(bytes.ok()) << bytes.status();
+    EXPECT_TRUE(*bytes == content_.substr(content_.size() / 2));
+  }
+
+  std::string content_ = GenerateContent(1000);
+  const std::string other_content_ = std::string(1000, 'x');
+  std::string headers_ = FormatEtag("\"a\"") + kTime;
+};
+
+TEST_F(UrlRangeTest, RangeIsCutFromAWholeOrWiderReply) {
+  ExpectSecondHalf([&](const auto&, int) { return FormatReply("200 OK", headers_, content_); });
+  ExpectSecondHalf([&](const auto&, int) { return FormatRange(content_, 256, 999, headers_); });
+  ExpectSecondHalf(
+      [&](const auto&, int) { return "HTTP/1.0 200 OK\r\n" + headers_ + "\r\n" + content_; });
+}
+
+TEST_F(UrlRangeTest, DistantIgnoredRangeIsRequestedAgainBeforeItIsCut) {
+  content_ = GenerateContent(4 << 20);
+  int request_count = 0;
+  ExpectSecondHalf([&](const auto&, int) {
+    ++request_count;
+    return FormatReply("200 OK", headers_, content_);
+  });
+  EXPECT_EQ(request_count, 4);
+}
+
+TEST_F(UrlRangeTest, BrokenReplyIsResumedAtItsEnd) {
+  std::string last_request;
+  ExpectSecondHalf([&](const std::string& request, int index) {
+    last_request = request;
+    const std::string reply = AnswerRange(request, content_, headers_);
+    return reply.substr(0, reply.size() - (index == 0 ? 100 : 0));
+  });
+  EXPECT_THAT(last_request, HasSubstr("bytes=900-999"));
+}
+
+TEST_F(UrlRangeTest, CacheCanWeakenOrDropTheEtag) {
+  for (const std::string& headers : {FormatEtag("W/\"a\""), std::string(kTime)}) {
+    ExpectSecondHalf(
+        [&](const auto& request, int) { return AnswerRange(request, content_, headers); });
+  }
+}
+
+TEST_F(UrlRangeTest, CacheCanRefuseEveryCondition) {
+  ExpectSecondHalf([&](const std::string& request, int) {
+    return absl::StrContains(request, "If-") ? FormatReply("412 No", FormatEtag("\"backend\""))
+                                             : AnswerRange(request, content_, headers_);
+  });
+}
+
+TEST_F(UrlRangeTest, OnlyTheMirrorWithTheVersionIsRead) {
+  ExpectSecondHalf([&](const std::string& request, int index) {
+    const std::string replies[] = {AnswerRange(request, other_content_, FormatEtag("\"b\"")),
+                                   AnswerRange(request, other_content_, ""),
+                                   FormatRange(content_, 600, 999, headers_),
+                                   "HTTP/1.0 200 OK\r\nContent-Encoding: gzip\r\n" +
+                                       FormatEtag("W/\"a\"") + "\r\n" + other_content_,
+                                   FormatReply("404 Absent"),
+                                   FormatReply("416 Range"),
+                                   AnswerRange(request, content_, headers_)};
+    return replies[index];
+  });
+}
+
+TEST_F(UrlRangeTest, OtherVersionIsNeverAccepted) {
+  for (const std::string& headers : {FormatEtag("\"b\"") + kTime, FormatEtag("W/\"b\"") + kTime,
+                                     FormatEtag("W/\"a\"") + kLaterTime, std::string(kLaterTime)}) {
+    // The version changes inside the range.
+    const auto answer_request = [&](const std::string& request, int index) {
+      return index == 0 ? FormatRange(content_, 500, 599, headers_)
+                        : AnswerRange(request, other_content_, headers);
+    };
+    EXPECT_THAT(ReadSecondHalf(answer_request).status().ToString(), HasSubstr("has changed"));
+  }
+}
+
+TEST_F(UrlRangeTest, ReplyWithoutAVersionIsNeitherAcceptedNorAChange) {
+  const auto answer_request = [&](const auto& request, int) {
+    return AnswerRange(request, other_content_, "");
+  };
+  EXPECT_THAT(ReadSecondHalf(answer_request).status().ToString(), HasSubstr("lack the ETag"));
+}
+
+TEST(UrlInputTest, IgnoredFirstRangeMakesNoStream) {
+  int request_count = 0;
+  const TestServer server([&](const std::string& request) {
+    return AnswerRequest(++request_count == 1 ? ServerKind::kLength : ServerKind::kRanges, kContent,
+                         request);
+  });
+  StorageAccess access;
+  access.credentials.add_urls(server.GetUrl());
+  EXPECT_TRUE(GetValue(DescribeUrl(server.GetUrl(), access)).supports_ranges);
+}
+
+TEST(UrlInputTest, TimeOfEachRequestIsNoVersion) {
+  int request_count = 0;
+  const TestServer server([&](const std::string& request) {
+    const std::string time = absl::StrFormat("Mon, 01 Jan 2024 00:00:%02d GMT", ++request_count);
+    const std::string headers = absl::StrCat("Date: ", time, "\r\nLast-Modified: ", time, "\r\n");
+    return absl::StrContains(request, "Range:") ? AnswerRange(request, kContent, headers)
+                                                : FormatReply("200 OK", headers, kContent);
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), kContent);
+}
+
+TEST(UrlInputTest, StreamAndSuccessorFindTheMirrorOfTheirVersion) {
+  for (const bool has_ranges : {false, true}) {
+    int request_count = 0;
+    const TestServer server([&](const std::string& request) {
+      const std::string etag = FormatEtag(absl::StrCat("\"", request_count++ % 3, "\""));
+      return has_ranges ? AnswerRange(request, kContent, etag)
+                        : FormatReply("200 OK", etag, kContent);
+    });
+    StorageAccess access;
+    access.credentials.add_urls(server.GetUrl());
+    if (has_ranges) {
+      const UrlDescription earlier = GetValue(DescribeUrl(server.GetUrl(), access));
+      UrlDescription later = GetValue(DescribeUrl(server.GetUrl(), access));
+      EXPECT_TRUE(SelectUrlVersion(earlier.location, later, access).ok());
+      EXPECT_EQ(later.location.etag(), earlier.location.etag());
+    }
+    EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), kContent);
+  }
+}
+
+TEST(UrlInputTest, RedirectGetsItsCookieAndAnotherHostNoSecret) {
+  const TestServer mirror(
+      [](const std::string& request) {
+        EXPECT_FALSE(absl::StrContains(request, "Cookie:") ||
+                     absl::StrContains(request, "Authorization:"))
+            << request;
+        return AnswerRequest(ServerKind::kRanges, kContent, request);
+      },
+      "127.0.0.2");
+  int login_count = 0;
+  const TestServer server([&](const std::string& request) {
+    if (absl::StrContains(request, "Cookie: session=1")) {
+      return FormatReply("302 Found", "Location: " + mirror.GetUrl() + "\r\n");
+    }
+    ++login_count;
+    return FormatReply("302 Found", "Location: /a\r\nSet-Cookie: session=1\r\n");
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(absl::StrCat("http://user:key@127.0.0.1:", server.GetPort()))),
+            kContent);
+  EXPECT_EQ(login_count, 2);  // No request has the cookies of another.
+}
+
+TEST(UrlInputTest, EachBucketIsSignedForItsRegion) {
+  int refusal_count = 0;
+  const TestServer server([&](const std::string& request) {
+    const std::string region = request.substr(request.find('/') + 1, strlen("region-a"));
+    if (absl::StrContains(request, "/" + region + "/s3/")) {
+      return AnswerRequest(ServerKind::kS3, kContent, request);
+    }
+    ++refusal_count;
+    if (region == "region-b") {
+      return FormatReply("400 Bad", "", "<Error><Region>region-b</Region></Error>");
+    }
+    const bool has_header = region == "region-a" || request.starts_with("HEAD");
+    return FormatReply("301 Moved", has_header ? "x-amz-bucket-region: " + region + "\r\n" : "");
+  });
+  StorageAccess access;
+  access.credentials.set_endpoint_url(server.GetUrl());
+  access.credentials.set_region("region-0");
+  access.credentials.set_access_key_id("key");
+  access.credentials.set_secret_access_key("secret");
+  for (const char* url : {"s3://region-a/k", "s3://region-b/k", "s3://region-c/k"}) {
+    EXPECT_EQ(GetValue(DownloadUrl(url, access)), kContent);
+  }
+  EXPECT_EQ(refusal_count, 4);  // One for each bucket, and HeadBucket.
 }
 
 TEST(UrlInputTest, RedirectToHttpsUsesItsProxyWhoseRefusalIsFinal) {

@@ -12,7 +12,7 @@
 #include "protocol/map/channel_protocol.h"
 #include "protocol/map/control_protocol.h"
 #include "protocol/map/worker_directory.h"
-#include "storage/http_client.h"
+#include "storage/http/http_client.h"
 #include "worker/worker.h"
 
 namespace flockfork {

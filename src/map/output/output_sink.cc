@@ -1,6 +1,7 @@
 #include "map/output/output_sink.h"
 
 #include "job_output/part_planner.h"
+#include "storage/s3_output.h"
 
 namespace flockfork {
 namespace {
@@ -204,13 +205,14 @@ absl::Status OutputSink::CommitParts() {
     FF_ASSIGN_OR_RETURN(OutputFile file, OutputFile::CreateNew(name_ + index_.suffix));
     return file.CommitContent(index_.content);
   }
-  if (!last_part_.empty()) receipts_.push_back(last_receipt_);
+  std::vector<proto::PartReceipt> receipts = receipts_;
+  if (!last_part_.empty()) receipts.push_back(last_receipt_);
   const PartLoader load_part = std::bind_front(&OutputSink::LoadPart, this);
   // A part that the server does not list can be hidden only, so the completion decides.
-  const absl::Status status = RepairParts(GetDestination(), receipts_, load_part, GetAccess());
+  const absl::Status status = RepairParts(GetDestination(), receipts, load_part, GetAccess());
   if (!absl::IsDataLoss(status)) FF_RETURN_IF_ERROR(status);
   FF_RETURN_IF_ERROR(stager_.InvalidateOldIndexes(GetAccess()));
-  return CommitDestination(GetDestination(), receipts_, index_, GetAccess(), load_part);
+  return CommitDestination(GetDestination(), receipts, index_, GetAccess(), load_part);
 }
 
 absl::Status OutputSink::CommitOutput() {
@@ -225,6 +227,13 @@ absl::Status OutputSink::CommitOutput() {
                                        is_published.status().message())});
     }
     may_be_published_ = *is_published;
+    if (!*is_published && IsUploadConflict(status)) {
+      FF_RETURN_IF_ERROR(RenewUpload(status));
+      last_receipt_.Clear();
+      FF_RETURN_IF_ERROR(WriteLastPart());
+      stager_.ReplaceOutputUpload(GetDestination());
+      return CommitOutput();
+    }
     const bool is_upload_lost =
         destination.has_s3_upload() && (absl::IsDataLoss(status) || absl::IsAborted(status));
     if (!*is_published) return is_upload_lost ? RequestRetry(status) : status;

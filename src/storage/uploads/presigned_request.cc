@@ -28,7 +28,7 @@ void PresignS3Request(HttpRequest& request, const proto::StorageCredentials& cre
   const std::string time = absl::FormatTime("%Y%m%dT%H%M%SZ", server_time, absl::UTCTimeZone());
   std::string key = "AWS4" + credentials.secret_access_key();
   std::string scope;
-  for (const std::string& field : {time.substr(0, time.find('T')), credentials.region(),
+  for (const std::string& field : {time.substr(0, time.find('T')), request.s3_region,
                                    std::string("s3"), std::string("aws4_request")}) {
     key = ComputeHmac(key, field);
     absl::StrAppend(&scope, scope.empty() ? "" : "/", field);

@@ -3,7 +3,7 @@
 #include <absl/time/time.h>
 
 #include "base/time.h"
-#include "storage/http_client.h"
+#include "storage/http/http_client.h"
 
 namespace flockfork {
 

@@ -30,12 +30,12 @@ absl::StatusOr<S3ObjectInfo> InspectS3Object(const std::string& url, const Stora
   FF_ASSIGN_OR_RETURN(const HttpRequest request, MakeS3Request("HEAD", url, access.credentials));
   FF_ASSIGN_OR_RETURN(const HttpResponse response, SendS3Request(request, HasEtag, access));
   if (response.status_code == 403 && !HasSkewedClock(response)) {
-    return S3ObjectInfo{.state = S3ObjectInfo::kDenied, .server_time = ParseServerTime(response)};
+    return S3ObjectInfo{.state = S3ObjectInfo::kDenied, .server_time = response.ParseTime("date")};
   }
   if (response.status_code == 404) return S3ObjectInfo{S3ObjectInfo::kAbsent};
   FF_RETURN_IF_ERROR(CheckS3Response(response, access.credentials));
   return S3ObjectInfo{S3ObjectInfo::kPresent, response.GetHeader("etag"),
-                      response.GetHeader(kObjectIdHeader), ParseServerTime(response),
+                      response.GetHeader(kObjectIdHeader), response.ParseTime("date"),
                       response.headers.contains(kIndexFlagHeader)};
 }
 

@@ -2,13 +2,19 @@
 
 #include "base/sleep.h"
 #include "storage/destination.h"
+#include "storage/s3_output.h"
 
 namespace flockfork {
+namespace {
+
+constexpr int kMaxRenewalCount = 8;
+
+}  // namespace
 
 absl::Status StagedObjects::CompleteUpload(const Upload& upload,
                                            const std::string& condition) const {
   const auto load_part = [&](uint32_t /*part_index*/) -> absl::StatusOr<std::string> {
-    if (contents_ == nullptr || !contents_->contains(GetObjectId(upload))) {
+    if (!HasContent(upload)) {
       return absl::DataLossError("its controller has ended");
     }
     return contents_->at(GetObjectId(upload));
@@ -17,9 +23,35 @@ absl::Status StagedObjects::CompleteUpload(const Upload& upload,
                            condition);
 }
 
+// No record has the new upload, so nothing can fence it but the condition of its completion.
+absl::Status StagedObjects::RenewUpload(Upload& upload) const {
+  FF_RETURN_IF_ERROR(BeginS3Output(*upload.mutable_destination(), access_));
+  FF_ASSIGN_OR_RETURN(
+      *upload.mutable_part(),
+      WritePart(upload.destination(), 0, 0, contents_->at(GetObjectId(upload)), access_));
+  return absl::OkStatus();
+}
+
 // Aborts `upload` unless `may_replace` accepts the object that it would replace.
 absl::Status StagedObjects::CompleteUploadIf(const Upload& upload,
                                              const S3ObjectPredicate& may_replace) const {
+  absl::Status status = CompleteSameUploadIf(upload, may_replace);
+  if (!IsUploadConflict(status) || !HasContent(upload)) return status;
+  for (int count = 0; count < kMaxRenewalCount && IsUploadConflict(status); ++count) {
+    Upload new_upload = upload;
+    status = RenewUpload(new_upload);
+    if (status.ok()) status = CompleteSameUploadIf(new_upload, may_replace);
+    if (!status.ok() && new_upload.destination().s3_upload().upload_id() !=
+                            upload.destination().s3_upload().upload_id()) {
+      AbortDestination(new_upload.destination(), access_).IgnoreError();
+    }
+  }
+  // Until now, another process could have tried to complete it.
+  return status.ok() ? AbortDestination(upload.destination(), access_) : status;
+}
+
+absl::Status StagedObjects::CompleteSameUploadIf(const Upload& upload,
+                                                 const S3ObjectPredicate& may_replace) const {
   for (std::string refused_condition;;) {
     FF_ASSIGN_OR_RETURN(const S3ObjectInfo object,
                         InspectS3Object(upload.destination().name(), access_));
@@ -32,6 +64,7 @@ absl::Status StagedObjects::CompleteUploadIf(const Upload& upload,
     // The server has refused a condition that holds, so it does not implement it.
     if (condition == refused_condition) return CompleteUpload(upload, "");
     const absl::Status status = CompleteUpload(upload, condition);
+    if (IsUploadConflict(status) && HasContent(upload)) return status;
     if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) return status;
     refused_condition = condition;
   }
@@ -103,6 +136,7 @@ absl::StatusOr<bool> StagedObjects::PublishPlaceholders(const ObjectEtags& etags
     if (etag != etags.end()) {
       const absl::Status status = CompleteUpload(index.placeholder(), "If-Match: " + etag->second);
       if (status.ok()) continue;
+      if (IsUploadConflict(status)) return false;
       if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) return status;
       FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(index.url(), access_));
       if (object.etag != etag->second) return false;

@@ -24,7 +24,8 @@ class StagedObjects {
       : files_(files), contents_(contents), access_(access) {}
 
   bool HasOutput() const { return files_.has_output(); }
-  // Returns false, and stops, at an old index that no longer has its entry of `etags`.
+  // Returns false, and stops, at an old index that no longer has its entry of `etags`, or whose
+  // placeholder needs a new upload.
   absl::StatusOr<bool> PublishPlaceholders(const ObjectEtags& etags) const;
   // Reverts PublishPlaceholders, and aborts the uploads of the old indexes.
   absl::Status RestoreOldIndexes() const;
@@ -42,6 +43,12 @@ class StagedObjects {
   using Upload = proto::StagedFiles::Upload;
   using OldIndex = proto::StagedFiles::OldIndex;
 
+  bool HasContent(const Upload& upload) const {
+    return contents_ != nullptr && contents_->contains(GetObjectId(upload));
+  }
+  absl::Status RenewUpload(Upload& upload) const;
+  absl::Status CompleteSameUploadIf(const Upload& upload,
+                                    const S3ObjectPredicate& may_replace) const;
   absl::Status CompleteUpload(const Upload& upload, const std::string& condition) const;
   absl::Status CompleteUploadIf(const Upload& upload, const S3ObjectPredicate& may_replace) const;
   absl::Status DeleteIndexIf(const std::string& url, const S3ObjectPredicate& may_delete) const;

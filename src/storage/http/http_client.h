@@ -2,13 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/time/time.h>
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "storage/storage_access.h"
 
 namespace flockfork {
@@ -26,6 +29,7 @@ struct HttpResponse {
     const auto entry = headers.find(name);
     return entry == headers.end() ? "" : entry->second;
   }
+  std::optional<absl::Time> ParseTime(const std::string& name) const;
   // Such a body can be truncated without an error.
   bool IsDelimitedByClose() const {
     // Any transfer encoding overrides the length.
@@ -35,27 +39,49 @@ struct HttpResponse {
   }
 };
 
+struct HttpTimeouts {
+  // These two grow with the server's latency, and with the timeouts of earlier attempts.
+  Duration connect = 4s;  // libcurl gives an address half of what is left.
+  Duration stall = 5s;    // Without a byte. A request other than GET and HEAD gets twice that.
+  // Replaces `stall` if the server works for minutes without a byte, and must not be interrupted.
+  std::optional<Duration> slow_reply;
+  Duration silent_host = 40s;  // Without a TCP acknowledgement, also of keepalive probes.
+  Duration rate_window = 3s;   // A connection that is slow for this long is replaced.
+};
+
 struct HttpRequest {
+  using ReplyPredicate = std::function<bool(const HttpResponse&)>;
+
   std::string method = "GET";
   std::string url;
   std::vector<std::string> headers;
   std::string_view body;
-  bool is_s3 = false;  // Is signed if there are keys, and follows no redirect.
+  // A request to S3 is signed if there are keys, and follows no redirect.
+  std::string s3_bucket;
+  std::string s3_region;
   bool is_presigned = false;
   // Unless the server has answered this process before, a failure to connect is hardly repeated.
   bool is_first_contact = false;
-  // The server can work for minutes before it answers, so a stall is repeated for 10 minutes.
-  bool is_slow = false;
+  HttpTimeouts timeouts;
+  // The expected size of the body, if the caller can request its remainder. A successful response
+  // that ends early is then returned, unless it has no byte.
+  uint64_t resumable_bytes = 0;
   // Receives the body of a successful response, from offset 0 in each attempt. Returning false
   // completes the request.
   std::function<bool(const HttpResponse&, uint64_t offset, std::string_view bytes)> consume_body;
   // Selects responses that are repeated although their status code is not that of a temporary
   // error.
-  std::function<bool(const HttpResponse&)> is_temporary_error;
+  ReplyPredicate is_temporary_error;
+  // Selects responses that another mirror or cache may give correctly. They are repeated at once,
+  // on up to 50 connections, and the last one is returned.
+  ReplyPredicate is_from_wrong_server;
+
+  bool IsS3() const { return !s3_bucket.empty(); }
 };
 
 // Repeats `request` after temporary errors, and after a reply that ends inside its headers or its
-// delimited body. The messages of errors contain no URL.
+// delimited body. Each repetition uses a new connection, and avoids the addresses that have failed.
+// The messages of errors contain no URL.
 absl::StatusOr<HttpResponse> SendHttpRequest(const HttpRequest& request,
                                              const StorageAccess& access);
 

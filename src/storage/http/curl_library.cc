@@ -1,4 +1,4 @@
-#include "storage/curl_library.h"
+#include "storage/http/curl_library.h"
 
 #include <dlfcn.h>
 
@@ -19,6 +19,7 @@ absl::StatusOr<CurlLibrary> OpenLibrary() {
   decltype(&curl_global_init) initialize = nullptr;
   if (library == nullptr || !FindFunction(library, "curl_global_init", initialize) ||
       !FindFunction(library, "curl_easy_init", curl.create_handle) ||
+      !FindFunction(library, "curl_easy_cleanup", curl.delete_handle) ||
       !FindFunction(library, "curl_easy_reset", curl.reset_handle) ||
       !FindFunction(library, "curl_easy_setopt", curl.set_option) ||
       !FindFunction(library, "curl_easy_perform", curl.perform_transfer) ||

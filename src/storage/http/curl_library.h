@@ -7,8 +7,11 @@
 
 namespace flockfork {
 
+using CurlLong = long;  // NOLINT(google-runtime-int)
+
 struct CurlLibrary {
   decltype(&curl_easy_init) create_handle;
+  decltype(&curl_easy_cleanup) delete_handle;
   decltype(&curl_easy_reset) reset_handle;
   decltype(&curl_easy_setopt) set_option;
   decltype(&curl_easy_perform) perform_transfer;
