@@ -96,8 +96,7 @@ absl::Status JobStorage::CheckInputPaths() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<JobStorage::Input*> JobStorage::FindInput(const std::string& name,
-                                                               InputRole role) {
+absl::StatusOr<JobStorage::Input*> JobStorage::FindInput(const std::string& name, InputRole role) {
   const absl::MutexLock lock(&mutex_);
   std::map<std::string, Input>& inputs = role == InputRole::kLane ? inputs_ : references_;
   if (!inputs.contains(name)) {
