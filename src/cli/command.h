@@ -33,5 +33,6 @@ void AddLocalCommands(CLI::App& app);
 void AddMapCommand(CLI::App& app);
 void AddParentCommands(CLI::App& app);
 void AddRunCommand(CLI::App& app);
+void AddWaitCommand(CLI::App& app);
 
 }  // namespace flockfork

@@ -1,4 +1,3 @@
-#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <iostream>
@@ -12,6 +11,7 @@
 #include "cli/fork_monitor.h"
 #include "cli/job_commands.h"
 #include "cli/listing.h"
+#include "cli/log_printer.h"
 #include "cli/result_download.h"
 #include "protocol/job_id.h"
 #include "report/fork_report.h"
@@ -19,39 +19,16 @@
 namespace flockfork {
 namespace {
 
-// Statuses of `wait`. The last one is that of timeout(1).
-constexpr int kCloneFailedStatus = 1;
-constexpr int kWaitErrorStatus = 2;
-constexpr int kUnknownOutcomeStatus = 3;
-constexpr int kTimeoutStatus = 124;
-constexpr double kMaxTimeoutSeconds = 1e9;
-constexpr size_t kForkIdLength = 22;
-
 struct ForkArguments {
   std::string fork_id;  // Or the ID of a job.
   std::optional<uint32_t> clone_id;
   std::optional<uint32_t> attempt;
   std::string output_path;
-  double timeout_seconds = kMaxTimeoutSeconds;
   bool selects_files = false;
+  bool is_following = false;
   bool is_json = false;
   bool is_single_frame = false;
 };
-
-// Replaces a prefix of one listed fork's ID by that ID. The daemon reports any other unknown ID.
-absl::Status CompleteForkId(const AdminClient& client, std::string& fork_id) {
-  if (fork_id.empty() || fork_id.size() >= kForkIdLength || HasJobIdPrefix(fork_id))
-    return absl::OkStatus();
-  FF_ASSIGN_OR_RETURN(std::vector<proto::ForkSummary> forks, client.ListForks());
-  std::erase_if(forks, [&](const auto& fork) { return !fork.fork_id().starts_with(fork_id); });
-  if (forks.size() > 1) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "the IDs of %d forks start with %s, such as %s and %s; give more characters", forks.size(),
-        fork_id, forks[0].fork_id(), forks[1].fork_id()));
-  }
-  if (!forks.empty()) fork_id = forks[0].fork_id();
-  return absl::OkStatus();
-}
 
 absl::Status ListForks(const AdminClient& client, const ForkArguments& arguments) {
   FF_ASSIGN_OR_RETURN(const std::vector<proto::ForkSummary> forks, client.ListForks());
@@ -103,6 +80,10 @@ absl::Status WriteReport(const AdminClient& client, const ForkArguments& argumen
 
 absl::Status PrintSelectedLogs(const AdminClient& client, const ForkArguments& arguments) {
   std::string fork_id = arguments.fork_id;
+  if (arguments.is_following) {
+    return HasJobIdPrefix(fork_id) ? FollowJobLogs(client, fork_id, arguments.clone_id)
+                                   : FollowLogs(client, fork_id, arguments.clone_id);
+  }
   if (HasJobIdPrefix(fork_id)) {
     FF_ASSIGN_OR_RETURN(const proto::JobRecord job, ReadJobRecord(fork_id));
     if (!arguments.clone_id.has_value()) return PrintJobLogs(client, job);
@@ -111,62 +92,6 @@ absl::Status PrintSelectedLogs(const AdminClient& client, const ForkArguments& a
   return arguments.selects_files
              ? PrintWrittenFiles(client, fork_id, *arguments.clone_id, arguments.attempt)
              : PrintLogs(client, fork_id, arguments.clone_id);
-}
-
-int PrintWaitError(const absl::Status& error) {
-  std::cerr << "flockfork: " << error.message() << '\n';
-  return absl::IsDeadlineExceeded(error) ? kTimeoutStatus : kWaitErrorStatus;
-}
-
-int WaitForJobOutcome(const std::string& job_id, TimePoint deadline) {
-  const absl::StatusOr<proto::JobRecord> job = WaitForJob(job_id, deadline);
-  if (!job.ok()) return PrintWaitError(job.status());
-  const proto::JobSummary::State state = job->summary().state();
-  if (state == proto::JobSummary::SUCCEEDED) return EXIT_SUCCESS;
-  std::cerr << "flockfork: the job's state is " << GetJobStateName(state) << ": ";
-  for (const absl::string_view line : absl::StrSplit(job->summary().failure_reason(), '\n')) {
-    std::cerr << MakePrintable(std::string(line)) << '\n';
-  }
-  return state == proto::JobSummary::UNKNOWN ? kUnknownOutcomeStatus : kCloneFailedStatus;
-}
-
-absl::StatusOr<proto::ForkDetails> ReadFinalState(ForkArguments arguments, TimePoint deadline) {
-  FF_ASSIGN_OR_RETURN(const AdminClient client, ConnectToPool());
-  FF_RETURN_IF_ERROR(CompleteForkId(client, arguments.fork_id));
-  return client.WaitForFork(arguments.fork_id, deadline);
-}
-
-int WaitForFork(const ForkArguments& arguments) {
-  const auto timeout = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(arguments.timeout_seconds));
-  const TimePoint deadline = Clock::now() + timeout;
-  if (HasJobIdPrefix(arguments.fork_id)) return WaitForJobOutcome(arguments.fork_id, deadline);
-  const absl::StatusOr<proto::ForkDetails> fork = ReadFinalState(arguments, deadline);
-  if (!fork.ok()) return PrintWaitError(fork.status());
-  if (fork->state() == proto::ForkSummary::SUCCEEDED) return EXIT_SUCCESS;
-  if (fork->state() == proto::ForkSummary::UNKNOWN) {
-    std::cerr << "flockfork: the fork's outcome is unknown: the host of its task queue was lost or "
-                 "cut off; use the exit status of the job\n";
-    return kUnknownOutcomeStatus;
-  }
-  if (fork->record().task_outcome() == proto::ForkRecord::TASK_CANCELLED) {
-    std::cerr << "flockfork: the fork failed: one of its tasks was cancelled\n";
-  }
-  if (fork->record().task_outcome() == proto::ForkRecord::OWNER_FAILED) {
-    std::cerr
-        << "flockfork: the fork failed: its job failed or lost its daemon after the last task\n";
-  }
-  if (fork->record().phase() == proto::ForkRecord::ABORTED) {
-    std::cerr << "flockfork: the fork was aborted: " << MakePrintable(fork->record().abort_reason())
-              << '\n';
-  }
-  for (int clone_id = 1; clone_id < fork->members_size(); ++clone_id) {
-    const proto::MemberRecord& clone = fork->members(clone_id);
-    if (clone.state() != proto::MemberRecord::FAILED) continue;
-    std::cerr << "flockfork: clone " << clone_id
-              << " failed: " << MakePrintable(clone.failure_reason()) << '\n';
-  }
-  return kCloneFailedStatus;
 }
 
 class CommandBuilder {
@@ -188,10 +113,7 @@ class CommandBuilder {
   }
 
   CLI::App& AddForkCommand(const char* name, const char* description, Handler handle) const {
-    return AddForkIdArgument(AddPoolCommand(name, description, handle));
-  }
-
-  CLI::App& AddForkIdArgument(CLI::App& command) const {
+    CLI::App& command = AddPoolCommand(name, description, handle);
     command
         .add_option("FORK_ID", arguments_->fork_id,
                     "As `flockfork forks` or `flockfork jobs` lists it, or a unique prefix")
@@ -218,12 +140,6 @@ void AddStatusCommands(CLI::App& app) {
                             client, !arguments.is_single_frame && isatty(STDOUT_FILENO) == 1);
                       })
       .add_flag("--once", values->is_single_frame, "Print once, as when output is not a terminal");
-
-  CLI::App& wait = builder.AddForkIdArgument(*app.add_subcommand(
-      "wait", "Wait for a job or a fork; exit 0 if it succeeded, 1 if it failed, 124 on timeout"));
-  wait.add_option("--timeout", values->timeout_seconds, "In seconds (default: no limit)")
-      ->check(CLI::Range(0.0, kMaxTimeoutSeconds));
-  SetExitStatusHandler(wait, [values] { return WaitForFork(*values); });
 }
 
 void AddOutputCommands(CLI::App& app) {
@@ -245,6 +161,8 @@ void AddOutputCommands(CLI::App& app) {
       logs.add_flag("--files", values->selects_files,
                     "Write a tar archive of the files that only this clone could see")
           ->needs(clone_id);
+  logs.add_flag("-f,--follow", values->is_following, "Print new lines until the job or fork ends")
+      ->excludes(files);
   logs.add_option("--attempt", values->attempt, "Default: the last one")->needs(files);
   builder.AddForkCommand("report", "Write a fork's timeline as one HTML file", WriteReport)
       .add_option("--output", values->output_path,
@@ -272,6 +190,7 @@ void AddRemovalCommands(CLI::App& app) {
 void AddForkCommands(CLI::App& app) {
   AddJobCommands(app);
   AddStatusCommands(app);
+  AddWaitCommand(app);
   AddOutputCommands(app);
   AddRemovalCommands(app);
 }

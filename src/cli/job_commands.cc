@@ -9,7 +9,6 @@
 #include "cli/fork_json.h"
 #include "cli/listing.h"
 #include "cli/pool_locator.h"
-#include "cli/result_download.h"
 #include "protocol/job_id.h"
 #include "store/fork_state.h"
 
@@ -165,15 +164,6 @@ absl::Status InspectJob(const AdminClient& client, const std::string& job_id, bo
         client.ReadProgress(fork_id).value_or(proto::ReadProgress()).read_count();
   }
   is_json ? PrintListing(description, /*is_json=*/true) : PrintFields(description);
-  return absl::OkStatus();
-}
-
-absl::Status PrintJobLogs(const AdminClient& client, const proto::JobRecord& job) {
-  // The record outlives the fork, and the hosts that have the clones' logs.
-  if (!job.summary().fork_id().empty()) {
-    PrintLogs(client, job.summary().fork_id(), /*clone_id=*/std::nullopt).IgnoreError();
-  }
-  std::cout << "==> job " << job.summary().job_id() << " <==\n" << job.log_tail();
   return absl::OkStatus();
 }
 

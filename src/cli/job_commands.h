@@ -10,7 +10,6 @@ absl::StatusOr<proto::JobRecord> ReadJobRecord(const std::string& job_id);
 absl::StatusOr<proto::JobRecord> WaitForJob(const std::string& job_id, TimePoint deadline);
 
 absl::Status InspectJob(const AdminClient& client, const std::string& job_id, bool is_json);
-absl::Status PrintJobLogs(const AdminClient& client, const proto::JobRecord& job);
 // Returns the HTML for a job that has no fork, or no longer has one.
 std::string RenderJobReport(const proto::JobRecord& job);
 absl::Status KillJob(const std::string& job_id);

@@ -9,7 +9,6 @@
 #include "base/parallel.h"
 #include "base/random.h"
 #include "base/unique_fd.h"
-#include "output/output_file.h"
 
 namespace flockfork {
 namespace {
@@ -42,27 +41,6 @@ absl::Status DownloadResult(const AdminClient& client, const std::string& fork_i
   return client.MarkCollected(fork_id, clone_id);
 }
 
-// `title`, unless it is empty, precedes the first byte of the log.
-absl::Status PrintLog(const AdminClient& client, const std::string& fork_id, uint32_t clone_id,
-                      uint32_t attempt, std::string title) {
-  bool needs_newline = false;
-  const bool has_title = !title.empty();
-  absl::Status status = client.ReadLog(fork_id, clone_id, attempt, [&](auto bytes) {
-    std::cout << std::exchange(title, "") << std::flush;
-    needs_newline = has_title && bytes.back() != std::byte{'\n'};
-    return WriteFully(STDOUT_FILENO, bytes);
-  });
-  if (needs_newline) std::cout << '\n';
-  return status;
-}
-
-absl::Status CheckCloneId(const proto::ForkDetails& fork, uint32_t clone_id) {
-  const uint32_t clone_count = fork.record().clone_hosts_size();
-  if (clone_id != 0 && clone_id <= clone_count) return absl::OkStatus();
-  return absl::OutOfRangeError(absl::StrFormat("fork %s has clones 1 to %d and no clone %d",
-                                               fork.record().fork_id(), clone_count, clone_id));
-}
-
 }  // namespace
 
 absl::Status DownloadResults(const AdminClient& client, const std::string& fork_id,
@@ -89,47 +67,6 @@ absl::Status DownloadResults(const AdminClient& client, const std::string& fork_
   if (failure_count == 0) return absl::OkStatus();
   return absl::UnavailableError(absl::StrFormat("%d of %d results were not collected",
                                                 failure_count.load(), clone_ids.size()));
-}
-
-absl::Status PrintLogs(const AdminClient& client, const std::string& fork_id,
-                       std::optional<uint32_t> clone_id) {
-  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
-  const uint32_t clone_count = fork.record().clone_hosts_size();
-  if (clone_id) FF_RETURN_IF_ERROR(CheckCloneId(fork, *clone_id));
-  int missing_count = 0;
-  for (uint32_t id = clone_id.value_or(1); id <= clone_id.value_or(clone_count); ++id) {
-    const uint32_t last_attempt = fork.members(static_cast<int>(id)).attempt();
-    for (uint32_t attempt = 1; attempt <= last_attempt; ++attempt) {
-      const std::string subject = absl::StrFormat("clone %d, attempt %d", id, attempt);
-      const bool is_only_log = clone_id && last_attempt == 1;
-      const absl::Status status =
-          PrintLog(client, fork_id, id, attempt, is_only_log ? "" : "==> " + subject + " <==\n");
-      if (status.ok()) continue;
-      std::cerr << "flockfork: " << subject << ": " << status.message() << '\n';
-      if (attempt == last_attempt) ++missing_count;
-    }
-  }
-  if (missing_count == 0) return absl::OkStatus();
-  return absl::UnavailableError(absl::StrCat("the logs of ", missing_count, " clones are missing"));
-}
-
-absl::Status PrintWrittenFiles(const AdminClient& client, const std::string& fork_id,
-                               uint32_t clone_id, std::optional<uint32_t> attempt) {
-  FF_ASSIGN_OR_RETURN(const proto::ForkDetails fork, client.InspectFork(fork_id));
-  FF_RETURN_IF_ERROR(CheckCloneId(fork, clone_id));
-  if (isatty(STDOUT_FILENO) != 0) {
-    return absl::InvalidArgumentError(
-        "--files writes a tar archive; append `| tar -x` or `> FILE`");
-  }
-  const uint32_t last_attempt = fork.members(static_cast<int>(clone_id)).attempt();
-  if (attempt == 0 || attempt > last_attempt) {
-    return absl::NotFoundError(absl::StrFormat("clone %d has no attempt %d", clone_id, *attempt));
-  }
-  FF_ASSIGN_OR_RETURN(OutputFile output, OutputFile::CreateUnchecked("-"));
-  FF_RETURN_IF_ERROR(client.ReadLog(fork_id, clone_id, attempt.value_or(last_attempt),
-                                    std::bind_front(WriteFully, STDOUT_FILENO),
-                                    /*selects_files=*/true));
-  return output.Commit();
 }
 
 }  // namespace flockfork

@@ -146,10 +146,12 @@ absl::Status AdminClient::MarkCollected(const std::string& fork_id, uint32_t clo
 }
 
 absl::Status AdminClient::ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
-                                  const DataConsumer& consume, bool selects_files) const {
+                                  const DataConsumer& consume, bool selects_files,
+                                  uint64_t offset) const {
   Request request = MakeRequest(Request::READ_LOG, fork_id, clone_id);
   request.set_attempt(attempt);
   request.set_selects_files(selects_files);
+  request.set_offset(offset);
   return ReadData(std::move(request), CreateDecodingConsumer(consume));
 }
 

@@ -56,7 +56,8 @@ class AdminClient {
   // Allows the result to expire. Call it once the bytes are safe elsewhere.
   absl::Status MarkCollected(const std::string& fork_id, uint32_t clone_id) const;
   absl::Status ReadLog(const std::string& fork_id, uint32_t clone_id, uint32_t attempt,
-                       const DataConsumer& consume, bool selects_files = false) const;
+                       const DataConsumer& consume, bool selects_files = false,
+                       uint64_t offset = 0) const;
 
   absl::Status KillFork(const std::string& fork_id) const;
   absl::Status RemoveFork(const std::string& fork_id) const;

@@ -115,6 +115,7 @@ static long run_command(const char* line, char* text) {
   if (IS_VERB("fail")) return ff_fail_task(cluster, number, argument[0] - '0', argument + 1);
   if (IS_VERB("wait_redundant")) return ff_wait_task_redundant(cluster, number, 60000);
   if (IS_VERB("output")) return describe_task(ff_receive_task_output, number, text);
+  if (IS_VERB("log")) return dprintf(STDERR_FILENO, "%s\n", argument) < 0;
   if (IS_VERB("exec")) return execlp("sleep", "sleep", "infinity", NULL);
   _exit(IS_VERB("exit") ? number : 2);
 }
