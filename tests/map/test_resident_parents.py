@@ -110,6 +110,7 @@ def test_name_is_in_use_until_its_parent_dies(client, victim):
         "printf two >new; touch -r index new; mv new version1",
         "printf two >version2; ln -sf version2 index",
         "rm version1",
+        "ln version1 link; touch -r index times; printf two 1<>link; touch -r times link",
     ],
 )
 def test_job_is_refused_after_the_index_has_changed(client, change):
@@ -118,6 +119,18 @@ def test_job_is_refused_after_the_index_has_changed(client, change):
     client.start_ready_parent()
     assert read_output(client.start_job()) == EXPECTED_OUTPUT
     subprocess.run(change, shell=True, cwd=client.directory, check=True)
+    assert f"{client.directory}/index has changed" in read_error(client.start_job())
+
+
+def test_change_of_only_the_change_time_refuses_no_job(client):
+    def change_index(script):
+        subprocess.run(script, shell=True, cwd=client.directory, check=True)
+
+    client.start_ready_parent()
+    for script in ("ln index link", "rm link; chmod 600 index"):
+        change_index(script)
+        assert read_output(client.start_job()) == EXPECTED_OUTPUT
+    change_index("touch -r index times; printf two 1<>index; touch -r times index")
     assert f"{client.directory}/index has changed" in read_error(client.start_job())
 
 

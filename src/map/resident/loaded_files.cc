@@ -112,10 +112,27 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
   return absl::OkStatus();
 }
 
-absl::Status LoadedFiles::CheckFilesAreUnchanged() const {
+void LoadedFiles::ComputeChecksums(uint64_t max_total_bytes, const std::stop_token& stop_token) {
+  std::multimap<uint64_t, std::string> paths_by_size;
+  for (const auto& [path, file] : files_) {
+    if (!file.is_temporary) paths_by_size.emplace(file.version.size_bytes, path);
+  }
+  for (const auto& [size_bytes, path] : paths_by_size) {
+    if (size_bytes > max_total_bytes || stop_token.stop_requested()) return;
+    max_total_bytes -= size_bytes;
+    const LoadedFile& file = files_.at(path);
+    checksums_.AddFile(path, LocateFile(path, file.is_in_container), file.version, stop_token);
+  }
+}
+
+absl::Status LoadedFiles::CheckFilesAreUnchanged() {
   for (const auto& [path, file] : files_) {
     const std::optional<FileVersion> version = ReadVersion(path, file.is_in_container);
     if (version.has_value() ? *version == file.version : file.is_temporary) continue;
+    if (version.has_value() &&
+        checksums_.HasSameContents(path, LocateFile(path, file.is_in_container), *version)) {
+      continue;
+    }
     return MakeChangeError(path, /*is_missing=*/!version.has_value());
   }
   for (const auto& [path, log] : write_ahead_logs_) {

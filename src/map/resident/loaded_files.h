@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/unique_fd.h"
 #include "map/resident/database_accesses.h"
+#include "map/resident/file_checksums.h"
 #include "protocol/map/file_log_format.h"
 
 namespace flockfork {
@@ -28,9 +29,13 @@ class LoadedFiles {
   // Call it once, when process `parent_pid` has reached its fork point.
   absl::Status FinishLog(pid_t parent_pid);
 
+  // Reads the smallest files, up to `max_total_bytes`, so that a change of only their change time
+  // refuses no job. Skips those of an earlier call. Thread-safe after FinishLog.
+  void ComputeChecksums(uint64_t max_total_bytes, const std::stop_token& stop_token);
+
   // Returns FailedPrecondition, with its path, if a file has changed since the program opened it.
   // Thread-safe after FinishLog.
-  absl::Status CheckFilesAreUnchanged() const;
+  absl::Status CheckFilesAreUnchanged();
 
   // Returns the paths, sizes and modification times of the files, which are equal on a host with
   // the same packages and exact copies of the others.
@@ -59,6 +64,7 @@ class LoadedFiles {
   UniqueFd log_fd_;
   std::function<bool(const std::string&)> is_written_;
   std::map<std::string, LoadedFile> files_;
+  FileChecksums checksums_;  // By the keys of files_.
   std::map<std::string, WriteAheadLog> write_ahead_logs_;
   // The results of LocateFile for the paths whose symbolic links the program has resolved itself.
   std::map<std::pair<std::string, bool>, std::string> link_targets_;

@@ -26,6 +26,9 @@
 namespace flockfork {
 namespace {
 
+// The loaded files that get a checksum before the parent is ready.
+constexpr uint64_t kEagerChecksumBytes = uint64_t{64} << 20;
+constexpr uint64_t kExtraChecksumBytes = uint64_t{1} << 30;
 constexpr Duration kPollInterval = 50ms;
 
 uint64_t ReadMemoryBytes(pid_t pid) {
@@ -97,7 +100,8 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
       parent->state_.RecordError(absl::CancelledError("`flockfork serve` was stopped"));
     }).detach();
     std::jthread loader([this](const std::stop_token& stop_token) {
-      state_.RecordError(options_.is_detached ? DetachProgram(stop_token) : LoadProgram());
+      state_.RecordError(options_.is_detached ? DetachProgram(stop_token)
+                                              : LoadProgram(stop_token));
     });
     std::jthread server([this, holds_name](const std::stop_token& stop_token) {
       if (!holds_name) return;
@@ -155,9 +159,10 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     return absl::CancelledError("the resident parent has been detached");
   }
 
-  absl::Status LoadProgram() {
+  absl::Status LoadProgram(const std::stop_token& stop_token) {
     FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
                         DescribeResidentProgram(options_, *program_, loaded_files_));
+    loaded_files_.ComputeChecksums(kEagerChecksumBytes, stop_token);
     // After any other error, such as a restart of the daemon, the first job captures the program.
     if (absl::Status status = program_->CaptureProgram().status(); absl::IsUnimplemented(status)) {
       return status;
@@ -166,8 +171,11 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
         FormatCommand(options_), program.SerializeAsString(), loaded_files_.DescribeFiles())));
     program.set_parent_id(parent_id_);
     state_.UpdateValue([&](State& state) { state.description = program.SerializeAsString(); });
-    listener_.AnnounceProcess(program_->GetParentPid(), ReadMemoryBytes(program_->GetParentPid()));
+    const uint64_t memory_bytes = ReadMemoryBytes(program_->GetParentPid());
+    listener_.AnnounceProcess(program_->GetParentPid(), memory_bytes);
     std::cout << "ready" << std::endl;
+    // The program has not read all of a file that is much larger than its memory.
+    loaded_files_.ComputeChecksums(kExtraChecksumBytes + 2 * memory_bytes, stop_token);
     return absl::OkStatus();
   }
 
