@@ -15,4 +15,5 @@ Accepting further tags was rejected, since FASTQ output can start with any. A ru
 
 **The first line.** A reviewer found that the whole header still repeated if its first line was the malformed one. A known tag before a space is now refused there too.
 
-**Open.** A first line with an unknown tag looks like the start of FASTQ output, and the controller sees only 8 bytes of a task's body: `unknown_first_header_line_repeats_header`.
+**A first line with an unknown tag** looks like the start of FASTQ output, and the controller saw only 8 bytes of a task's body. But the second line of a FASTQ record never starts with `@`. So a body is refused too if its leading
+lines with `@` include a valid header line within 64 KiB, and the worker sends the body's start up to that line. `test_header_whose_first_line_has_an_unknown_tag_is_not_repeated` failed on the old code.

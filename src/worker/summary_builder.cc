@@ -1,6 +1,7 @@
 #include "worker/summary_builder.h"
 
 #include "genomics/alignments/encoding_request.h"
+#include "genomics/alignments/output_merger.h"
 #include "genomics/alignments/task_header.h"
 
 namespace flockfork {
@@ -29,9 +30,11 @@ void SummaryBuilder::SeparateHeader(bool is_complete) {
   const std::string_view header = FindTaskHeader(prefix_, request.line_start(), line_count);
   const std::string_view body = std::string_view(prefix_).substr(header.size());
   checked_prefix_bytes_ = prefix_.size();
-  if (!is_complete && body.size() < kOutputStartBytes) return;
+  const size_t min_body_bytes = body.starts_with('@') ? kMaxHeaderStartBytes : kOutputStartBytes;
+  if (!is_complete && body.size() < min_body_bytes) return;
   *summary_.mutable_header() = EncodeBytes(header, /*should_compress=*/true);
-  summary_.set_output_start(std::string(body.substr(0, kOutputStartBytes)));
+  const size_t start_bytes = std::max(kOutputStartBytes, FindLateHeaderStart(body).size());
+  summary_.set_output_start(std::string(body.substr(0, start_bytes)));
   summary_.set_has_text(!prefix_.empty());
   output_.AppendBytes(body);
   is_in_header_ = false;

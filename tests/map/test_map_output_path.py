@@ -155,6 +155,40 @@ def test_full_disk_fails_only_a_sort_without_another_host(create_pool, tmp_path,
     assert not list(tmp_path.glob("out.bam*")) and not list(tmp_path.glob(".flockfork-*"))
 
 
+def test_two_clones_that_fill_the_disk_of_one_host_name_the_cause(create_pool, tmp_path):
+    pool = create_pool(3, disk_mib=256, settings={"min_free_disk_mib": 16})
+    job = create_job(tmp_path)
+    gate = """import contextlib
+host = HOSTS[os.readlink('/proc/self/ns/net')]
+with contextlib.suppress(FileExistsError): os.mkfifo(f'{host}.started')
+while not os.path.exists(f'{host}.gate'): time.sleep(0.05)
+for line in reads"""
+    read_link = ["--", "readlink", "-n", "/proc/self/ns/net"]
+    hosts = {pool.run_command("local", "exec", h, *read_link).stdout: h for h in ("host1", "host2")}
+    job.command[2] = job.command[2].replace("for line in reads", gate.replace("HOSTS", str(hosts)))
+    process = start_job(pool, job, "out.bam", "--sort")
+
+    def fill_disk_during_task():
+        wait_until((tmp_path / "host1.started").is_fifo, timeout_seconds=180)
+        pool.inject_fault("host1", "fill-disk")
+        (tmp_path / "host1.gate").touch()
+
+    def count_clones():
+        return {row["host"]: row["clone_count"] for row in pool.read_json("hosts")}["host1"]
+
+    wait_until((tmp_path / "host2.started").is_fifo, timeout_seconds=180)
+    fill_disk_during_task()
+    wait_until(lambda: count_clones() == 0, timeout_seconds=180)
+    for name in ("host1.started", "host1.gate"):
+        (tmp_path / name).unlink()
+    pool.inject_fault("host1", "free-disk")
+    pool.inject_fault("host2", "kill")
+    fill_disk_during_task()
+    _, stderr = process.communicate(timeout=180)
+    assert process.returncode == 1 and "of a clone's host: no space" in stderr, stderr
+    assert "succeeded" not in pool.run_command("forks").stdout
+
+
 def test_lost_runs_are_computed_again_during_the_alignment(create_pool, tmp_path):
     pool = create_pool(3)
     job = create_job(tmp_path)
@@ -173,3 +207,13 @@ def test_lost_runs_are_computed_again_during_the_alignment(create_pool, tmp_path
     _, stderr = process.communicate(timeout=180)
     assert process.returncode == 0, stderr
     assert_has_each_read_once(read_bam_records(tmp_path))
+
+
+def test_header_whose_first_line_has_an_unknown_tag_is_not_repeated(shared_pool, tmp_path):
+    job = create_job(tmp_path)
+    header = "@comment of more than 8 bytes\n@SQ\tSN:reference\tLN:1\n"
+    job.command[2] = job.command[2].replace("for line in", f"print(end={header!r})\nfor line in")
+    result = job.run_map(shared_pool, "--allow-split-dependence", check=False)
+    assert result.returncode == 1 and "pass --header-lines" in result.stderr, result.stderr
+    job.run_map(shared_pool, "--allow-split-dependence", "--header-lines=2")
+    assert_has_each_read_once(job.output_path.read_text().removeprefix(header))

@@ -22,12 +22,25 @@ bool StartsWithAny(std::string_view text, const std::array<std::string_view, kSi
 
 // Without a SAM `header`, a line with @ can start a FASTQ record, whose name is never a tag.
 bool StartsWithMalformedHeaderLine(std::string_view body, std::string_view header) {
-  return StartsWithSamHeaderLine(header)
-             ? body.starts_with('@')
-             : body.size() > 3 && body[3] == ' ' && IsSamHeaderTag(body.substr(0, 3));
+  if (StartsWithSamHeaderLine(header)) return body.starts_with('@');
+  return (body.size() > 3 && body[3] == ' ' && IsSamHeaderTag(body.substr(0, 3))) ||
+         !FindLateHeaderStart(body).empty();
 }
 
 }  // namespace
+
+std::string_view FindLateHeaderStart(std::string_view body) {
+  body = body.substr(0, kMaxHeaderStartBytes);
+  for (std::string_view rest = body; rest.starts_with('@');) {
+    const size_t line_end = rest.find('\n');
+    if (line_end == std::string_view::npos) break;
+    rest.remove_prefix(line_end + 1);
+    if (StartsWithSamHeaderLine(rest)) {
+      return body.substr(0, body.size() - rest.size() + kLineStartBytes);
+    }
+  }
+  return {};
+}
 
 absl::Status OutputMerger::AppendParentOutput(std::string_view text) {
   FF_RETURN_IF_ERROR(CheckFormat(text));

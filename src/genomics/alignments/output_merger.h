@@ -11,6 +11,11 @@
 
 namespace flockfork {
 
+// If `body` starts with lines with @, of which a later one is a SAM header line, returns them up to
+// the tab after that one's tag. No FASTQ record has such a second line. Otherwise returns nothing.
+inline constexpr size_t kMaxHeaderStartBytes = 64 << 10;
+std::string_view FindLateHeaderStart(std::string_view body);
+
 // Joins the outputs of consecutive tasks into one output with one header. Not thread-safe.
 class OutputMerger {
  public:

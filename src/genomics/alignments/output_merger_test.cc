@@ -39,8 +39,9 @@ TEST(OutputMergerTest, WritesOneHeaderWhereverTheForkSplitsIt) {
 }
 
 TEST(OutputMergerTest, RefusesHeaderWithMalformedLine) {
-  for (const std::string lines : {"@SQ\tSN:a\n@CO lane 1\n", "@SQ\tSN:a\n@XY\tz\n",
-                                  "@SQ\tSN:a\n@comment\n", "@HD VN:1.6\n@SQ\tSN:a\n"}) {
+  for (const std::string lines :
+       {"@SQ\tSN:a\n@CO lane 1\n", "@SQ\tSN:a\n@XY\tz\n", "@SQ\tSN:a\n@comment\n",
+        "@HD VN:1.6\n@SQ\tSN:a\n", "@comment\n@XY\tz\n"}) {
     const std::string header = lines + "@PG\tID:x\n";
     const std::vector<std::string> outputs = {header + "r1\t0\n", header + "r2\t0\n"};
     EXPECT_THAT(MergeOutputs("", outputs).status().ToString(),

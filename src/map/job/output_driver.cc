@@ -159,12 +159,18 @@ absl::StatusOr<SharedSummary> OutputDriver::TryRead(const FileReader& read_files
 absl::Status OutputDriver::HandleFullDisk(const proto::TaskSummary& report) {
   const size_t clone_count = state_.ReadValue(&JobProgress::fork).clone_count;
   const absl::MutexLock lock(&mutex_);
-  full_hosts_.insert(report.host());
-  if (full_hosts_.size() >= std::min(clone_count, max_clone_count_)) {
+  // An excluded worker's clone exits with status 0, so the pool does not restart it.
+  const std::set<uint64_t>& worker_ids = GetExcludedWorkerIds();
+  if (worker_ids.contains(report.worker_id())) return absl::OkStatus();
+  if (worker_ids.size() + 1 >= std::min(clone_count, max_clone_count_)) {
     return absl::UnavailableError(report.failure().message());  // A detached job forks again.
   }
   ExcludeWorker(report.worker_id());
   return absl::OkStatus();
+}
+
+std::set<uint64_t>& OutputDriver::GetExcludedWorkerIds() {
+  return excluded_worker_ids_by_fork_[state_.ReadValue(&JobProgress::fork_id)];
 }
 
 // Nothing reads sorted runs before the last alignment task has finished. Those of a lost host
@@ -214,6 +220,7 @@ void OutputDriver::AnnounceUpload() {
 }
 
 void OutputDriver::ExcludeWorker(uint64_t worker_id) {
+  GetExcludedWorkerIds().insert(worker_id);
   queue_.UpdateSettings([=](proto::JobSettings& job) { job.add_excluded_worker_ids(worker_id); });
 }
 

@@ -57,8 +57,10 @@ class OutputDriver final : private OutputIo {
   void CheckRepeatedTask(const SharedSummary& summary, const SummaryCallback& on_finish);
   // Returns null if `read_files` succeeds, or else the summary that names the lost files.
   absl::StatusOr<SharedSummary> TryRead(const FileReader& read_files);
-  // Gives up the worker of `report`. Fails if all clones of the job have had a full disk.
+  // Gives up the worker of `report`. Fails instead if it is that of the fork's last clone.
   absl::Status HandleFullDisk(const proto::TaskSummary& report);
+  // Returns those of the current fork. Requires mutex_.
+  std::set<uint64_t>& GetExcludedWorkerIds();
   void ProbeHosts();
   void AnnounceUpload();
   std::string DescribeTask(size_t task_index) const;
@@ -79,7 +81,7 @@ class OutputDriver final : private OutputIo {
   OutputController controller_;
   std::deque<TaskPayload> payloads_ ABSL_GUARDED_BY(mutex_);
   std::map<size_t, int> loss_counts_;  // By task.
-  std::set<std::string> full_hosts_;
+  std::map<std::string, std::set<uint64_t>> excluded_worker_ids_by_fork_;
   size_t running_upload_count_ = 0;
   int max_silent_loss_count_ = 8;
   std::map<std::string, proto::JobFileName> last_run_files_;  // By host.
