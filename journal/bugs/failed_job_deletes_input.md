@@ -35,8 +35,8 @@ A reviewer (a model) then showed these:
 | Publishing first | A failed job would have an output |
 | Restoring what was deleted while the tasks ran | A user who deletes a directory and then kills its job would get the reads back |
 
-**Still open** (`failed_wrapper_loses_overwritten_input`). No descriptor keeps bytes that the script overwrites or truncates, an object in S3, or a file that another client of a file server deletes. None outlives its host, or a SIGKILL of
-the cleanup process too, or one of `map` before the fork point. A step with its own process group can delete the input later if it is an orphan, or after SIGKILL of `map`. The copy needs room beside the deleted file or in `TMPDIR`. Only a copy of the input before each wrapper would cover these, at the price of its size in every such job.
+**What restoration cannot cover.** [The results are kept](failed_wrapper_loses_overwritten_input.md) in most of these cases. No descriptor keeps bytes that the script overwrites or truncates, an object in S3, or a file that another client of a file server deletes. None outlives its host, or a SIGKILL of
+the cleanup process too, or one of `map` before the fork point. A step with its own process group can delete the input later if it is an orphan, or after SIGKILL of `map`. The copy needs room beside the deleted file or in `TMPDIR`.
 
 **Cost.** With a wrapper, the last part is written twice. Such a failed job exits only after the copy.
 

@@ -13,25 +13,6 @@ namespace {
 // Each further attempt means that another job has published a file meanwhile.
 constexpr int kMaxRenameAttempts = 1000;
 
-// Sets errno on failure.
-bool RenameExclusively(const std::string& old_path, const std::string& path) {
-  if (renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
-    return true;
-  }
-  if (errno != EINVAL) return false;
-  // NFS and many FUSE servers lack the flag.
-  if (link(old_path.c_str(), path.c_str()) == 0) {
-    return unlink(old_path.c_str()) == 0 || errno == ENOENT;
-  }
-  const bool lacks_links = errno == EPERM || errno == ENOTSUP || errno == ENOSYS;
-  if (!lacks_links || mknod(path.c_str(), S_IFREG, /*dev=*/0) != 0) return false;
-  if (rename(old_path.c_str(), path.c_str()) == 0) return true;
-  const int error_number = errno;
-  unlink(path.c_str());
-  errno = error_number;
-  return false;
-}
-
 std::string FormatStaleSuffix(int number) {
   return number == 1 ? ".stale" : absl::StrCat(".stale.", number);
 }
@@ -75,6 +56,24 @@ absl::Status MoveEntry(const std::string& entry_path, const PendingRename& renam
 }
 
 }  // namespace
+
+bool RenameExclusively(const std::string& old_path, const std::string& path) {
+  if (renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
+    return true;
+  }
+  if (errno != EINVAL) return false;
+  // NFS and many FUSE servers lack the flag.
+  if (link(old_path.c_str(), path.c_str()) == 0) {
+    return unlink(old_path.c_str()) == 0 || errno == ENOENT;
+  }
+  const bool lacks_links = errno == EPERM || errno == ENOTSUP || errno == ENOSYS;
+  if (!lacks_links || mknod(path.c_str(), S_IFREG, /*dev=*/0) != 0) return false;
+  if (rename(old_path.c_str(), path.c_str()) == 0) return true;
+  const int error_number = errno;
+  unlink(path.c_str());
+  errno = error_number;
+  return false;
+}
 
 // The lock is on one byte of the directory, so a killed job leaves no file. A directory cannot be
 // opened for an exclusive lock, so each holder takes a shared one and then tests for another.

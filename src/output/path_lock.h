@@ -13,6 +13,9 @@ namespace flockfork {
 // if it is reserved already.
 absl::StatusOr<UniqueFd> LockPath(const std::filesystem::path& path);
 
+// Renames the file `old_path` unless `path` exists. Sets errno on failure.
+bool RenameExclusively(const std::string& old_path, const std::string& path);
+
 // Renames the entry `path` to the first unused one of NAME.stale, NAME.stale.2, and so on. Returns
 // the suffix that it has added.
 absl::StatusOr<std::string> RenameToStaleName(const std::string& path);

@@ -189,11 +189,11 @@ class SharedOutput final : public DestinationStorage {
     return RecordIdentity(destination, /*is_complete=*/true);
   }
 
- private:
   std::string GetPath(const char* kind) const {
     return absl::StrCat(directory_, "/", kind, ".", epoch_);
   }
 
+ private:
   std::string GetBackupDirectory(uint64_t earlier_inode) const {
     return absl::StrCat(directory_, "/old-", earlier_inode);
   }
@@ -443,6 +443,10 @@ absl::Status BeginSharedOutput(proto::Destination& destination) {
   destination.set_max_part_bytes(kMaxPartBytes);
   destination.set_max_part_count(UINT32_MAX);
   return absl::OkStatus();
+}
+
+std::string GetStagedDataPath(const proto::Destination& destination) {
+  return SharedOutput(destination).GetPath("data");
 }
 
 absl::Status SealSharedOutput(proto::Destination& destination) {

@@ -17,6 +17,9 @@ namespace flockfork {
 // Completes `destination`, which has its name and epoch.
 absl::Status BeginSharedOutput(proto::Destination& destination);
 
+// Returns the path of data.EPOCH.
+std::string GetStagedDataPath(const proto::Destination& destination);
+
 // Waits for the writers of parts, and keeps them from changing the file. That can take a copy.
 absl::Status SealSharedOutput(proto::Destination& destination);
 

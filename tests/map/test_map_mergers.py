@@ -415,3 +415,13 @@ def test_read_file_on_standard_output_is_refused(shared_pool, tmp_path, index_di
     job = MapJob(tmp_path, command, (["@read\nNNNN\n+\nIIII\n"],))
     result = shared_pool.run_command(*job.format_arguments(), cwd=tmp_path, check=False)
     assert result.returncode == 1 and "names a descriptor" in result.stderr, result.stderr
+
+
+def test_script_finds_no_empty_file_at_the_path_without_the_prefix(shared_pool, create_job):
+    job = create_job(f"{STAR} --outSAMtype BAM Unsorted --outReadsUnmapped Fastx")
+    job.command[:0] = ["sh", "-ec", '"$@"; cat Unmapped.out.mate1', "sh"]
+    result = job.run_map(shared_pool, "--file-prefix=sample.", check=False)
+    assert result.returncode == 1 and "Unmapped.out.mate1: No such file" in result.stderr
+    assert "with --file-prefix, a script finds merged files only at that prefix" in result.stderr
+    # The failed job leaves no file that STAR has opened before its fork point.
+    assert not [*job.directory.glob("*Unmapped.out*"), *job.directory.glob("*.bam")]

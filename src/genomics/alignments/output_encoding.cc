@@ -131,8 +131,12 @@ absl::Status OutputEncoding::WriteTrailer(const Writer& write, std::string_view 
     FF_RETURN_IF_ERROR(AddContext(blocks.status(), "the output of the wrapper script"));
     FF_RETURN_IF_ERROR(write(*blocks));
   }
-  if (converter_ != nullptr) return write(IsCram() ? kCramEndMarker : "");
-  return write(IsCompressed() ? kBgzfEndMarker : "");
+  return write(GetEndMarker());
+}
+
+std::string_view OutputEncoding::GetEndMarker() const {
+  if (converter_ != nullptr) return IsCram() ? kCramEndMarker : "";
+  return IsCompressed() ? kBgzfEndMarker : "";
 }
 
 absl::StatusOr<std::string> OutputEncoding::EncodeWrapperOutput(std::string_view text) {

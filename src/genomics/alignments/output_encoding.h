@@ -92,6 +92,8 @@ class OutputEncoding {
 
   // Ends the output with `text`, which the program's wrapper script wrote after the last task.
   absl::Status WriteTrailer(const Writer& write, std::string_view text);
+  // Returns the last bytes that WriteTrailer writes.
+  std::string_view GetEndMarker() const;
 
  private:
   bool IsCompressed() const { return request_.format() != EncodingRequest::TEXT; }

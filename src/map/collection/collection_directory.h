@@ -23,6 +23,9 @@ class CollectionDirectory {
 
   absl::Status WriteFile(uint64_t task_index, const TaskFile& file);
 
+  // Is empty without CreateDirectory.
+  const std::filesystem::path& GetStagingPath() const { return staging_path_; }
+
   // Deletes the files, so that all tasks can write theirs again.
   absl::Status ClearFiles();
 

@@ -255,13 +255,19 @@ absl::StatusOr<bool> CommandJobIo::CommitMergedFiles() {
   // A wrapper that continues must find the merged files, and can delete the input.
   const bool is_early =
       program_.has_wrapper() && !program_.is_resident() && !options_.has_aligner_wrapper;
-  if (is_early) FF_RETURN_IF_ERROR(output_->FlushOutput());
+  if (is_early) FF_RETURN_IF_ERROR(output_->FlushOutput(encoding_.GetEndMarker()));
   side_effects_ = state_.ReadValue(&JobProgress::side_effects);
   const auto stage_file = [&](OutputFile& file, bool keeps_earlier_file) {
     return is_early ? output_->PublishEarlyFile(file)
                     : output_->StageFile(file, keeps_earlier_file);
   };
   FF_ASSIGN_OR_RETURN(side_effects_.log_text, merged_files_.FinishFiles(stage_file));
+  if (is_early && RunsProgram()) {
+    FF_RETURN_IF_ERROR(
+        result_recovery_.PrepareRecovery(ListLanePaths(options_), queue_.GetStorage(),
+                                         output_->GetDestination(), output_->GetStagedFiles()));
+    result_recovery_.AddCollection(collection_->GetStagingPath());
+  }
   // The exit of such a parent waits for the end of the fork's snapshot.
   return program_.is_in_container() ||
          std::ranges::count(side_effects_.removals, "", &Removal::path) > 0;
@@ -274,9 +280,15 @@ absl::Status CommandJobIo::CompleteOutput() {
     input_guard_.RetainFiles(ListLanePaths(options_), queue_.GetStorage());
     input_guard_.ScheduleRestoration();
   }
-  FF_ASSIGN_OR_RETURN(const std::string wrapper_output, parent_->FinishProgram(side_effects_));
+  const absl::StatusOr<std::string> wrapper_output = parent_->FinishProgram(side_effects_);
+  if (!wrapper_output.ok() && options_.file_prefix.has_value() && merged_files_.HasFiles()) {
+    return {wrapper_output.status().code(),
+            absl::StrCat(wrapper_output.status().message(),
+                         "; with --file-prefix, a script finds merged files only at that prefix")};
+  }
+  FF_RETURN_IF_ERROR(wrapper_output.status());
   FF_RETURN_IF_ERROR(encoding_.WriteTrailer(std::bind_front(&OutputSink::WriteBytes, output_.get()),
-                                            wrapper_output));
+                                            *wrapper_output));
   RecordTime(&JobTimeline::merge_end);
   OutputFile* const output_stream = output_->GetStream();
   FF_RETURN_IF_ERROR(output_stream != nullptr ? output_stream->PrepareCommit()
@@ -330,9 +342,11 @@ absl::Status CommandJobIo::RenameFiles() {
   }
   FF_RETURN_IF_ERROR(output_->StageIndex(std::move(index_)));
   FF_ASSIGN_OR_RETURN(const std::filesystem::path collection_path, collection_->StageFiles());
+  result_recovery_.AddCollection(collection_path);
   output_->StageCollection(collection_path);
   options_.recorder->RecordCommit();
   FF_RETURN_IF_ERROR(output_->CommitOutput());
+  result_recovery_.CancelRecovery();
   input_guard_.ReleaseFiles();
   queue_.GetStorage().GetLease().DeleteAllFiles();
   return AddContext(parent_->ApplyRemovals(), "the output is published");
@@ -342,6 +356,13 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
   const absl::Status error = queue_.WaitForCondition([] { return true; });
   options_.recorder->RecordFailure(UseOptionNames(error));
   if (OutputDriver* const driver = output_driver_) driver->StopOutput();
+  // The cleanup process resolves a commit that may have taken effect.
+  const bool recovers_results = result_recovery_.StopPreparation() && !output_->MayBePublished();
+  if (recovers_results) {
+    EndProgram(fork_id);
+    result_recovery_.RecoverResults(queue_.GetStorage(),
+                                    std::bind_front(&OutputSink::CopyFlushedUpload, output_.get()));
+  }
   merged_files_.DiscardFiles();  // No further file is staged after this.
   if (const absl::Status status = output_->DiscardOutput(); !status.ok()) {
     // The record of a detached job keeps the destination, so that a successor deletes it.
@@ -349,14 +370,19 @@ absl::Status CommandJobIo::DiscardJob(const std::string& fork_id) {
     std::cerr << absl::StrCat("flockfork: the partial output can remain: ", status.message(), "\n");
   }
   collection_->DiscardFiles();
-  // The fork would end with the queue, but until then its snapshot holds the program's segments.
-  if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
+  if (!recovers_results) EndProgram(fork_id);
   if (parent_ == nullptr) return absl::OkStatus();
-  EndWrapperWait();
-  parent_->KillProgram();
   queue_.GetStorage().GetLease().DeleteAllFiles();
   input_guard_.RestoreFiles();
   return absl::OkStatus();
+}
+
+void CommandJobIo::EndProgram(const std::string& fork_id) {
+  // The fork would end with the queue, but until then its snapshot holds the program's segments.
+  if (!fork_id.empty()) client_.KillFork(fork_id).IgnoreError();
+  if (parent_ == nullptr) return;
+  EndWrapperWait();
+  parent_->KillProgram();
 }
 
 // A deletion during that wait is another process's, unless the loss of the parent has ended it.

@@ -16,6 +16,7 @@
 #include "map/job/output_driver.h"
 #include "map/job/pipeline_guard.h"
 #include "map/job/sorted_sam_output.h"
+#include "map/recovery/result_recovery.h"
 
 namespace flockfork {
 
@@ -100,6 +101,7 @@ class CommandJobIo final : public JobIo {
   std::map<std::string, std::string> FormatStatistics() const;
   absl::Status RenameFiles();
   absl::Status DiscardJob(const std::string& fork_id);
+  void EndProgram(const std::string& fork_id);
   void EndWrapperWait();
   void RecordTime(std::optional<TimePoint> JobTimeline::*step);
 
@@ -124,6 +126,7 @@ class CommandJobIo final : public JobIo {
   proto::ProgramDescription program_;
   JobInput input_{options_, queue_};
   InputGuard input_guard_;
+  ResultRecovery result_recovery_;
   std::atomic<bool> is_wrapper_waiting_ = false;
   PipelineGuard pipeline_guard_{client_, state_};
   SplitCheckResult split_check_;

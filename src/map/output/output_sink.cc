@@ -1,7 +1,11 @@
 #include "map/output/output_sink.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "job_output/part_planner.h"
+#include "map/recovery/recovery_plan.h"
 #include "storage/s3_output.h"
+#include "storage/uploads/s3_object.h"
 
 namespace flockfork {
 namespace {
@@ -151,8 +155,38 @@ absl::Status OutputSink::RestartOutput() {
   return absl::OkStatus();
 }
 
-absl::Status OutputSink::FlushOutput() {
-  return GetDestination().has_s3_upload() ? WaitForWrites(0) : WriteLastPart();
+absl::Status OutputSink::FlushOutput(std::string_view end_marker) {
+  FF_RETURN_IF_ERROR(WaitForWrites(0));
+  if (GetDestination().has_s3_upload()) {
+    flushed_part_count_ = receipts_.size();
+    flushed_last_part_ = last_part_ + std::string(end_marker);
+    return absl::OkStatus();
+  }
+  if (stream_.has_value() || end_marker.empty()) return WriteLastPart();
+  return WriteOwnPart(GetDestination(), receipts_.size(), last_part_offset_,
+                      last_part_ + std::string(end_marker))
+      .status();
+}
+
+absl::StatusOr<std::string> OutputSink::CopyFlushedUpload() const {
+  std::string url;
+  for (int number = 1; url.empty(); ++number) {
+    const std::string candidate_url = FormatFailedName(name_, number);
+    FF_ASSIGN_OR_RETURN(const S3ObjectInfo object, InspectS3Object(candidate_url, GetAccess()));
+    if (object.state != S3ObjectInfo::kPresent) url = candidate_url;
+  }
+  FF_ASSIGN_OR_RETURN(const proto::Destination copy, BeginDestination(url, {}, GetAccess()));
+  const absl::Cleanup abort_copy = [&] { AbortDestination(copy, GetAccess()).IgnoreError(); };
+  std::vector<proto::PartReceipt> receipts(flushed_part_count_ + !flushed_last_part_.empty());
+  for (uint32_t part_index = 0; part_index < receipts.size(); ++part_index) {
+    std::string bytes = flushed_last_part_;
+    if (part_index < flushed_part_count_) {
+      FF_ASSIGN_OR_RETURN(bytes, part_sources_.LoadPart(part_index));
+    }
+    FF_ASSIGN_OR_RETURN(receipts[part_index], WritePart(copy, part_index, 0, bytes, GetAccess()));
+  }
+  FF_RETURN_IF_ERROR(CommitDestination(copy, receipts, {}, GetAccess()));
+  return url;
 }
 
 absl::Status OutputSink::PrepareCommit() {

@@ -44,7 +44,11 @@ class OutputSink {
 
   // Makes the bytes so far durable, which can lack space. A job does that for all its files before
   // it commits the first. Omits an upload's last part, which must not get a second content.
-  absl::Status FlushOutput();
+  // `end_marker` makes these bytes a valid file, until further ones replace it.
+  absl::Status FlushOutput(std::string_view end_marker);
+  // Writes the bytes of FlushOutput to the first unused key NAME.failed[.N], and returns its URL.
+  // Requires an upload. Can be concurrent with the calls that follow FlushOutput.
+  absl::StatusOr<std::string> CopyFlushedUpload() const;
   // Makes all bytes durable, and fences the writers of parts. No bytes can follow.
   absl::Status PrepareCommit();
 
@@ -60,6 +64,7 @@ class OutputSink {
   }
   void StageCollection(const std::string& path) { stager_.StageCollection(path); }
   absl::Status StageIndex(OutputIndex index);
+  proto::StagedFiles GetStagedFiles() const { return stager_.GetFiles(); }
 
   // Publishes the output, and then the staged files. Requires PrepareCommit and StageIndex. In a
   // detached job, Unavailable leaves the outcome to a successor.
@@ -109,6 +114,9 @@ class OutputSink {
   uint64_t last_part_offset_ = 0;
   proto::PartReceipt last_receipt_;  // For a prefix of last_part_.
   int renewal_count_ = 0;
+  // Of an upload, at the time of FlushOutput.
+  uint32_t flushed_part_count_ = 0;
+  std::string flushed_last_part_;
 };
 
 }  // namespace flockfork

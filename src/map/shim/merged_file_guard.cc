@@ -31,6 +31,43 @@ mode_t GetFileType(int directory_fd, const char* path) {
   return fstatat(directory_fd, path, &status, 0) == 0 ? status.st_mode & S_IFMT : 0;
 }
 
+// Returns the directory of `path` with its final slash, or ".", and the last component.
+std::pair<std::string, std::string_view> SplitPath(std::string_view path) {
+  const size_t name_offset = path.rfind('/') + 1;
+  return {std::string(name_offset == 0 ? "." : path.substr(0, name_offset)),
+          path.substr(name_offset)};
+}
+
+bool HaveSameInode(int directory_fd, const char* path, const char* other_path) {
+  struct stat status {};
+  struct stat other_status {};
+  return stat(other_path, &other_status) == 0 && fstatat(directory_fd, path, &status, 0) == 0 &&
+         status.st_dev == other_status.st_dev && status.st_ino == other_status.st_ino;
+}
+
+bool IsSameEntry(int directory_fd, std::string_view path, std::string_view other_path) {
+  return path.substr(path.rfind('/') + 1) == other_path.substr(other_path.rfind('/') + 1) &&
+         HaveSameInode(directory_fd, SplitPath(path).first.c_str(),
+                       SplitPath(other_path).first.c_str());
+}
+
+// Returns the canonical path of the regular file that the open would truncate or create, if any.
+std::optional<std::string> FindTruncatedPath(int directory_fd, const char* path, int flags) {
+  if ((flags & O_TRUNC) == 0) return std::nullopt;
+  if (GetFileType(directory_fd, path) == S_IFREG) {
+    const UniqueFd file(openat(directory_fd, path, O_PATH | O_CLOEXEC));
+    return file.IsValid() ? std::optional(GetDescriptorTarget(file.Get())) : std::nullopt;
+  }
+  // The `flags` of a stream lack O_CREAT.
+  struct stat status {};
+  if (fstatat(directory_fd, path, &status, AT_SYMLINK_NOFOLLOW) == 0) return std::nullopt;
+  const auto [directory_path, name] = SplitPath(path);
+  const UniqueFd directory(openat(directory_fd, directory_path.c_str(), O_PATH | O_CLOEXEC));
+  if (faccessat(directory.Get(), ".", W_OK, AT_EACCESS) != 0) return std::nullopt;
+  const std::string real_path = GetDescriptorTarget(directory.Get());
+  return (real_path == "/" ? "" : real_path) + "/" + std::string(name);
+}
+
 }  // namespace
 
 void SetMergedFilePaths(const std::vector<std::string>& paths) {
@@ -40,24 +77,20 @@ void SetMergedFilePaths(const std::vector<std::string>& paths) {
 bool IsMergedFile(int directory_fd, const char* path) {
   const std::vector<std::string>* const paths = merged_file_paths;
   return paths != nullptr && std::ranges::any_of(*paths, [&](const std::string& merged_path) {
-           struct stat merged_status {};
-           struct stat status {};
-           return stat(merged_path.c_str(), &merged_status) == 0 &&
-                  fstatat(directory_fd, path, &status, 0) == 0 &&
-                  status.st_dev == merged_status.st_dev && status.st_ino == merged_status.st_ino;
+           return IsSameEntry(directory_fd, path, merged_path) ||
+                  HaveSameInode(directory_fd, path, merged_path.c_str());
          });
 }
 
 absl::StatusOr<UniqueFd> OpenMergedFileInParent(int directory_fd, const char* path, int flags) {
-  if ((flags & O_TRUNC) == 0 || GetFileType(directory_fd, path) != S_IFREG) return UniqueFd();
-  const UniqueFd existing_file(openat(directory_fd, path, O_PATH | O_CLOEXEC));
+  const std::optional<std::string> real_path = FindTruncatedPath(directory_fd, path, flags);
+  if (!real_path.has_value()) return UniqueFd();
   UniqueFd file(memfd_create("flockfork-merged-file", MFD_CLOEXEC));
   const std::optional<FileId> file_id = GetFileId(file.Get());
-  if (!existing_file.IsValid() || !file_id.has_value())
-    return MakeErrnoError("cannot open %s", path);
+  if (!file_id.has_value()) return MakeErrnoError("cannot open %s", path);
   ReplacedFiles& files = GetReplacedFiles();
   const GuestMutexLock lock(&files.mutex);
-  files.ids_and_paths.emplace_back(*file_id, GetDescriptorTarget(existing_file.Get()));
+  files.ids_and_paths.emplace_back(*file_id, *real_path);
   return file;
 }
 

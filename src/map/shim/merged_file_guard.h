@@ -12,11 +12,11 @@ namespace flockfork {
 
 void SetMergedFilePaths(const std::vector<std::string>& paths);
 
-// Returns whether `path` exists and is one of these. Takes no lock.
+// Returns whether `path`, which need not exist, is one of these. Takes no lock.
 bool IsMergedFile(int directory_fd, const char* path);
 
-// Called before the fork point. Returns an empty file in memory if the open would truncate a
-// regular file, and otherwise no descriptor.
+// Called before the fork point. Returns an empty file in memory if the open would truncate or
+// create a regular file, and otherwise no descriptor.
 absl::StatusOr<UniqueFd> OpenMergedFileInParent(int directory_fd, const char* path, int flags);
 
 // Returns the path for which OpenMergedFileInParent has created the file `fd`, if it has.
