@@ -29,3 +29,7 @@ The same reviewer showed that programs probe for room with `fallocate`, which is
 
 **Open.** Only samples show a short count that is never followed by another write, in a process without the shim (`raw_short_write_truncates_task_file.sh`), and the results of io_uring. A filter cannot compare a result with an
 argument. A kernel without the tracepoint has only the samples too, and the daemon logs that.
+
+**Fixes that are left, and were not tried.** `flockfork-trace` could write the rest for a task's static helper, and the shim for a call through `syscall`; neither reaches a clone outside `map`, or io_uring.
+A BPF program on the exit of the overlay's write function could compare the count with the request, for all of them. It would also end `handled_enospc_fails_job.sh`, but needs BTF and a loader in the daemon.
+Another design keeps private files on a preallocated volume for each attempt, whose free space no other process changes.

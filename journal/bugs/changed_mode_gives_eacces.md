@@ -38,3 +38,7 @@ A successor with an extension is still denied (`replaced_script_with_extension_i
 and beyond that assumes one. A reviewer (a model) showed both (`added_permission_fails_directory_scan.sh`). That regression stays, because the wrong answer was worse; only the `touch` of a script was exempted.
 
 **Open** (`changed_mode_still_hides_files.sh`) for other files, and on file systems without the watch. Every data file lacks the permission to execute, so `ls -l` would fail after each `chmod g+w`.
+
+**No fix is left for either script,** `changed_mode_still_hides_files.sh` and `replaced_script_with_extension_is_denied.sh`. Both need the mode at the fork, which neither the event nor the inode keeps, and the clone's kernel denies the call without asking the view.
+Each further rule would guess from the name or the contents. Modes that are recorded before the fork, or a snapshot, would help. So would a view that checks each access itself: it could fail the attempt only at
+a denied `execve` or `access`, and not at each `stat`. That would move all permission checks into the daemon, and was not tried.

@@ -30,3 +30,6 @@ No call renames two files at once, or one on a condition about another. So witho
 still counts as the job's own. Without `RENAME_NOREPLACE` and links, a late index can replace the later job's, and both are then gone.
 
 **Test.** `test_index_belongs_to_the_later_commit`, `test_job_that_is_lost_after_a_rename_leaves_no_foreign_index` and `IndexPublicationTest.OtherOutputOfEqualSizeGetsNoIndex`.
+
+**No fix is left while both jobs may commit,** since two names cannot change in one call. Another design admits one writer for each output, by a key in etcd, and refuses the second job. That refuses jobs that succeed today, and
+a key fences neither a paused job's late rename nor a job of another pool. An index inside the output, or one link to a directory with both files, would be atomic, but is not what samtools expects.

@@ -17,3 +17,6 @@ A name also has no type if only links and directories have its extension in that
 
 **Open** for a link with such a name, such as `a.zarr`, that no remaining link or directory shares, or that a file does (`deleted_link_with_extension_hides_its_directory.sh`). The inode is gone when the event is read, so its handle cannot be opened. Without
 the exception, each deleted log fails `find` and `os.walk` again.
+
+**No fix is left** without another guess from the name: the event has only `FAN_ONDIR` for a type, which a link lacks as a file does. A listing with types from before the fork would help, as would a snapshot of the file system,
+or a BPF program on the hook of `unlink`, which sees the inode's mode.

@@ -22,3 +22,6 @@ Both need only plain use, while the bug needs a deletion that also destroys thos
 **Left to try.** Recording the size of each `-wal` file that the parent has open at the fork would cover that parent's own databases.
 
 **Also seen, and open.** A Python parent updated and checkpointed a database, called `imap`, and closed the database after the first item. A later item then failed on the `-wal` file.
+
+**Why that was not tried.** It leaves the databases of other processes, and those that the parent has closed. For them no fix is left: the deleted log's size is gone when the event arrives, and SQLite's own deletion of an empty log gives the same event.
+A snapshot of the file system would help. Failing for every removed log is sound, but fails a clone whenever the last reader of a database closes it.

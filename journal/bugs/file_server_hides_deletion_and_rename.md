@@ -20,3 +20,5 @@ enclosing directory, `data` has got a new entry and a directory with such a name
 in which a temporary file came and went. Such a swapped directory has those of an unmoved one with a new log, in a parent that has lost a temporary file. Only a listing from before the fork tells them apart, which would be of the whole mount.
 Failing in each changed directory would fail nearly every job that writes a log. Stored images take [such listings](old_disk_serves_old_file_to_tasks.md) near their arguments.
 `tests/known_bugs/scripts/file_server_hides_deletion_and_rename.sh` shows both.
+
+**Another design.** Only state from before the fork helps: a snapshot on the server, or a listing of directories that the caller names, taken before `ff_fork` returns. A further rule on names would be another guess.

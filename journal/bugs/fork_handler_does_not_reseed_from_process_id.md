@@ -46,3 +46,6 @@ The code that *reads* the flag does distinguish some generators from pools.
 **Open.** The script's generator seeds itself from the process ID. Running its handler would give the same seed again, so only a refusal or another ID could help. libsystemd caches the ID with the same code:
 its child handler in Debian 12 is one store of 0. It needs the real ID, and a refusal would hit every threaded program that uses it. A handler that also releases a lock stays skipped too, because it may reinitialize that lock.
 So does one whose generator reads its bytes through `syscall` or from a device, as that of libbsd does, which is reseeded by name.
+
+**No fix is left** but a further search of machine code, which would be a guess. The other design is a `fork(2)` child, which runs every handler and has a new ID, as with `FF_FORK_CALLING_THREAD`. It lacks the parent's other threads,
+which a program under `map` can need, so only the caller can choose it.

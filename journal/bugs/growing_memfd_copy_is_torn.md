@@ -27,3 +27,6 @@ process can write would refuse any with a busy `multiprocessing` worker.
 **Attempt to stop only running writers.** A sleeping thread writes nothing, and its context switches would show a wakeup. So a prototype outside the daemon stopped a writer with ptrace only if
 its state was `R`. The memory was then constant in 1,000 of 1,000 stops. But a thread in a system call has that state too: 974 of those stops cut a `write` to a pipe short, on one core. That loses the output of
 a process that has no part in the fork, so it was dropped. No fix is left to try.
+
+**Another design.** The cgroup freezer or ptrace could stop all writers if they were part of the parent, and so had `libflockfork` to continue their calls: a fork of a whole process tree.
+Write protection by a userfaultfd in each writer would also do, but needs code in every process that maps the memory.

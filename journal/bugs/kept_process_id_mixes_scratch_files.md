@@ -39,3 +39,6 @@ So the hook removes its file again if the same call goes on to an `os.open` of t
 | Give `os.getpid` an alias | Not built. `os.kill(os.getpid())`, `/proc/PID` and the assertions of `multiprocessing` would fail |
 | Fail the creation of a file whose name contains the ID | Not built. It fails `part7` in a container whose process is 7, and shared logs that are appended to |
 | Set the attribute for every program, from the seccomp listener of `map`'s tasks | Not built. A process can have only one listener, so such a clone could not use its own, and each `open` would wait for the daemon |
+
+**No fix is left while the clones keep the parent's threads,** since only a guess tells which use of the ID a call serves. `FF_FORK_CALLING_THREAD` is the other design: a `fork(2)` child with a new ID and no other threads. Making the caller choose the model
+would end the silent case, and break programs that work today. A private view of shared scratch directories would help too, and end the sharing of files through them.

@@ -34,3 +34,6 @@ links, creations and deletions each, the old code lost a name in 488, and the fi
 | Delete or rename another hard link of a file, and at once replace the file | The deletion of any old file before the publication of an output | Is missed: `deleted_hard_link_hides_replacement.sh` |
 | Delete a name, link the same inode to it, and delete it again, all at once | A temporary hard link | Is missed, by reading |
 | Link to an old file and at once rename a new one, or rename a new file twice and then delete an old one. Change and remove an old directory, and at once rename a new one | The replacement of a file with two links, or of that directory | Counts as one: `ambiguous_rename_fails_directory_scan.sh` |
+
+**No fix is left with fanotify's notifications,** since the kernel has merged the events before any reader sees them, and Linux 6.1 has no permission event for a rename or a deletion. Reading the queue sooner only shortens the 50 ms.
+A snapshot of the file system would help, and so would a BPF program on the hooks of `unlink` and `rename`, which reports each call with the replaced inode.

@@ -31,3 +31,6 @@ regression](deleted_old_output_fails_detached_parent.md)). The view cannot tell 
 **No fix exists** that neither writes to the volume nor reads all of it. Take two histories with one old copy. In the first, file F is overwritten in place after the copy. In the second, another file G is,
 and the old copy has the right F. A capture that reads neither inode records the same in both, counters of the volume included, and the returned disks are equal. A task that reads F must fail in the first
 and may succeed in the second. Failing in both needs evidence of the rollback itself, and the only changed state is that unread inode and counters that later use of the disk overtakes.
+
+**Another design.** An image that holds the files, or the checksums, of directories that the user names, and serves no others, would not depend on the first host's disks. So would a named snapshot of the volume, whose absence shows the rollback.
+Failing every other file breaks the promise that a task sees the parent's files.

@@ -29,3 +29,6 @@ restart, as before. `allocation_fails_clone_of_other_user.sh` shows the first tw
 Only a limit in the kernel precedes a `fallocate`, and the options above have none. [The count of failed calls](brief_full_disk_truncates_task_file.md) cannot excuse the other attempts, since it misses a short write.
 
 **Test.** `test_writer_that_fills_the_disk_fails_no_other_clone`, with a named and an unlinked file. Both failed on the old code.
+
+**Fixes that are left, and were not tried.** The daemon could excuse an attempt that has no failed call and has made no `write` while the disk was full, which a third perf event would count. That passes the script, but a clone that
+writes meanwhile still gets `ENOSPC`. No fix by sampling prevents that. Another design does: a project quota of blocks and inodes, or a preallocated volume, for each user, which divides the disk that a lone parent now has to itself.

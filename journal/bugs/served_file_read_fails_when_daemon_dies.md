@@ -41,3 +41,6 @@ ordinary test has it. It costs one more ring for each restored process. A second
 `test_clone_that_outlives_its_daemon_cannot_commit` shows the refusal, and that the next attempt's result counts. The clone can write to other systems for an instant, as a clone that is cut off can.
 
 `served_file_read_fails_when_daemon_dies.sh` shows the failed lookups, as an expected failure.
+
+**No fix is left with FUSE,** because the kernel aborts the requests that a server has read when its last descriptor closes, and any holder of that descriptor can be killed too. Resending them needs `FUSE_NOTIFY_RESEND` of Linux 6.9, and still a holder.
+A hard NFS mount of the view would block each call instead, at the price of an NFS server in the daemon.

@@ -28,3 +28,6 @@ answer to every read-only request about it, and no event reports another client'
 A `fork(2)` child also reads the later bytes, and the tasks of `map` cannot mix two versions.
 
 `tests/known_bugs/scripts/slow_file_server_clock_gives_later_bytes.sh` shows the remainder.
+
+**Another design.** No fix is left while a timestamp of the server is compared with this host's clock. A snapshot on the server at the fork would help. So would recording the version of every served file before `ff_fork` returns,
+and comparing versions only for equality, which costs a walk of the mount. A list of the files that a clone will read, from the caller, would bound that walk.

@@ -25,3 +25,6 @@ leaves no trace. By reading, so is a file on overlayfs, ZFS or a file server, an
 | Fail a file without checksums that is mapped for writing when a block is read | Misses a mapping that has ended, and fails a reader that maps with `r+`, NumPy's default |
 | Checksums of all of tmpfs | Reads all of `/tmp` and `/dev/shm` in each fork |
 | `clear_refs`, after which each write faults | Destroys the soft-dirty bits of other users' processes, and does not reach a later mapping |
+
+**No fix is left that reads the file after the fork,** since such a write changes no attribute and causes no event, and the earlier bytes are gone. Only a copy, a reflink or a checksum from before the fork helps. That needs a file system with snapshots, which tmpfs is not,
+or a design in which the caller names the served files.

@@ -12,3 +12,7 @@ Found by a tester (a model) of the operator's tools.
 The profiles need the running process, so the verdict cannot be computed again, and refusing all such images would break the promise that stored data stays usable. The changelog has the step.
 
 **Test.** `DescriptionMigrationTest`. The tester's script ran a real upgrade. The stored fixture cannot show the bug, since it is from another machine and reads only local files.
+
+**Fixes that are left for the verdict, and were not tried.** `MigrateProgramDescription` could clear it, so that each job needs `--assume-independent` and gets the split check. That refuses the unchanged jobs of every aligner after the upgrade.
+Or a task could describe its restored process, for the current profiles to judge before the first real task. That needs a new kind of task, and a fixture from that build. The stored command does not suffice: it is truncated, and can be a script.
+An image that stores the forked process's arguments would let every later release judge it again.

@@ -24,3 +24,6 @@ A version does not name its writer. fanotify does, but only to root, and not for
 
 One design is left, and was not built: the shim could record the version before and after each write of its own, and take any other version for a foreign change. It would refuse a program that also writes
 the file in a way that the shim does not see, and one whose file server sets the time when it later receives the write.
+
+A smaller fix is left too, and was not tried: adopt the version at the program's last `close` of the file instead of that at the fork point. That covers the script, but not a change between the program's read and its close.
+It must follow each duplicate and inherited descriptor, or it refuses a parent whose child writes later. A private copy of the file for the loading program, as a task has, would make every change of the original a foreign one.
