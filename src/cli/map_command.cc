@@ -116,6 +116,11 @@ void AddJobOptions(CLI::App& command, MapOptions& options) {
           "An @RG line for the SAM header and the records; give it once, or once for each lane")
       ->type_name("LINE")
       ->allow_extra_args(false);
+  command
+      .add_option("--tag-conflict", options.tag_conflict,
+                  "Whose tag stays if the program writes one that the read has in a BAM input "
+                  "(default: the job fails)")
+      ->check(CLI::IsMember({"input", "program"}));
   AddAlignmentOptions(command, options);
   command
       .add_option("--collect-directory", options.collection_path,

@@ -20,16 +20,16 @@ constexpr std::array kIgnoredOptions = {
     "--data-path", "--detach", "--fork-timeout-ms", "--host", "--max-attempts", "--memory-mib",
     "--no-huge-pages", "--priority", "--queue-timeout-seconds", "--report"};
 
-// The job writes their paths. It reads those of any other path option, so their versions count.
-constexpr std::array kOutputPathOptions = {"--collect-directory", "--duplicate-metrics",
-                                           "--file-prefix", "--flagstat"};
+// The job writes their paths, or compares them as inputs. For other paths, the version counts too.
+constexpr std::array kUnversionedOptions = {"--collect-directory", "--duplicate-metrics",
+                                            "--file-prefix", "--flagstat", "--reference"};
 
 // Replaces `values` with absolute paths.
 void AddPaths(std::vector<std::string>& values, proto::OptionSetting& setting) {
   for (std::string& value : values) {
     if (value.empty() || IsUrl(value)) continue;
     value = std::filesystem::absolute(value).lexically_normal();
-    if (absl::c_linear_search(kOutputPathOptions, setting.name())) continue;
+    if (absl::c_linear_search(kUnversionedOptions, setting.name())) continue;
     proto::VersionedFile& file = *setting.add_files();
     file.set_path(FormatRecordedCommand({value}));
     *file.mutable_version() = ReadContentVersion(value);

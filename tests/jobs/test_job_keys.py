@@ -76,6 +76,20 @@ def test_options_that_change_the_output_are_compared(site):
     job.assert_difference(f"and is '{job.sample.output_path}'", *options)
 
 
+def test_options_of_finished_alignments_are_compared(site):
+    job = KeyedJob(site)
+    job.sample = site.create_sample(".bam")
+    reference_path = job.directory / "reference.fa"
+    reference_path.write_text(">chr1\nACGT\n")
+    options = ["--parent=aligner", "--mark-duplicates", f"--reference={reference_path}"]
+    job.run_first_job(*options)
+    job.assert_same_request(*options, "--optical-distance=100")
+    job.assert_difference("--mark-duplicates was given and is not given", *options[::2])
+    job.assert_touch_is_a_difference(reference_path, *options)
+    for name in ("--optical-distance", "--duplicate-metrics", "--flagstat"):
+        job.assert_difference(f"{name} was not given", *options, f"{name}=2500")
+
+
 def test_input_is_compared_while_it_exists(site):
     job = KeyedJob(site)
     job.run_first_job("--parent=aligner")

@@ -215,7 +215,7 @@ def test_lanes_can_repeat_a_name_and_the_program_can_replace_a_tag(shared_pool, 
     for number in "12":
         write_tagged_bam(job, number, [("r", 4, "AC", ["BC:Z:old", f"RX:Z:{number}"])])
     job.input_names = ["1,reads1,2"]
-    job.run_map(shared_pool)
+    job.run_map(shared_pool, "--tag-conflict=program")
     tags = [line.split("\t")[11:] for line in job.read_output_lines()]
     assert tags == [["BC:Z:new", "RX:Z:1"], ["BC:Z:new"], ["BC:Z:new", "RX:Z:2"]]
 
@@ -315,3 +315,35 @@ def test_merged_file_of_reads_needs_an_input_without_tags(
         run_script(job, "samtools view -b -x ML,RG,RX,XC,ts -o untagged.bam reads.bam")
         job.input_names = ["untagged.bam"] * 2
         job.run_map(shared_pool)
+
+
+def test_conflicting_tags_need_a_choice(shared_pool, tmp_path):
+    program_tags = ["tp:A:P", "zq:i:1", "zz:Z:equal"]
+    command = get_sam_command(tags="".join(f"\\t{tag}" for tag in program_tags))
+    job = MapJob(tmp_path, command, MATES[:1])
+    input_tags = ["tp:B:c,1,2", "zq:i:12", "zz:Z:equal", "RX:Z:AC"]
+    write_tagged_bam(job, "reads1", [("a", 4, "AC", input_tags)], read_groups=())
+    error = job.run_map(shared_pool, check=False).stderr
+    assert "cannot keep tp:B and zq:i of the BAM input" in error and "--tag-conflict" in error
+    job.assert_no_output_remains()
+    for choice, expected_tags in (("input", input_tags), ("program", [*program_tags, "RX:Z:AC"])):
+        job.run_map(shared_pool, f"--tag-conflict={choice}")
+        (line,) = job.read_output_lines()
+        assert sorted(line.split("\t")[11:]) == sorted(expected_tags)
+
+
+@pytest.mark.parametrize(
+    "fields, options, expected_error",
+    [
+        ("3000000000 60 2M * 0 0", [], "position of the read a is 3000000000"),
+        ("1 60 2M = 3000000000 0", ["--sort"], "mate's position of the read a is 3000000000"),
+        ("1 60 2M = 1 -3000000000", [], "template length of the read a is -3000000000"),
+    ],
+)
+def test_value_beyond_the_limit_of_bam_is_named(
+    shared_pool, tmp_path, fields, options, expected_error
+):
+    text = f"@SQ SN:c LN:3000000009\\na 1 c {fields} AC II".replace(" ", "\\t")
+    job = MapJob(tmp_path, ["awk", f'END {{ print "{text}" }}', "{}"], (MATES[0][:1],))
+    assert expected_error in run_to_file(shared_pool, job, "out.bam", *options, check=False).stderr
+    run_to_file(shared_pool, job, "out.sam", "--flagstat=counts")

@@ -37,6 +37,7 @@ class OutputEncoding {
     return IsCompressed() || IsSamRequest(request_) || request_.has_read_extraction() ||
            request_.keeps_input_tags();
   }
+  void SetTagConflict(EncodingRequest::TagConflict rule) { request_.set_tag_conflict(rule); }
   // Returns whether each task must be within one lane.
   bool HasSeveralReadGroups() const { return request_.read_group_lines().size() > 1; }
 

@@ -25,6 +25,21 @@ absl::StatusOr<SamFields> SplitRecord(const std::string& line) {
                       absl::CHexEscape(line.substr(0, kMaxQuotedBytes))));
 }
 
+// SAM and htslib's records have 64-bit positions.
+absl::Status CheckBamLimits(const bam1_t& record) {
+  const bam1_core_t& core = record.core;
+  for (const auto& [field, value] : {std::pair{"position", core.pos + 1},
+                                     {"mate's position", core.mpos + 1},
+                                     {"template length", core.isize}}) {
+    if (std::abs(value) <= INT32_MAX) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the %s of the read %s is %d, but the limit of BAM, CRAM and --sort is %d; write unsorted "
+        "SAM, or split the reference sequence",
+        field, bam_get_qname(&record), value, INT32_MAX));
+  }
+  return absl::OkStatus();
+}
+
 std::string GetReadGroupId(std::string_view line) {
   constexpr std::string_view kIdPrefix = "\tID:";
   if (line.find(kIdPrefix) == std::string_view::npos) return "";
@@ -105,8 +120,10 @@ absl::Status SamEncoder::EncodeLine() {
     FF_RETURN_IF_ERROR(CheckReferenceName(fields.mate_reference_name));
   }
   const size_t tags_offset = line_.size() - fields.tags.size();
-  if (!is_in_parent_text_) {
-    FF_ASSIGN_OR_RETURN(const std::string tags, tag_restorer_.SelectTags(fields, read_groups_));
+  if (!is_in_parent_text_ && tag_restorer_.HasReads()) {
+    FF_ASSIGN_OR_RETURN(const std::string tags,
+                        tag_restorer_.MergeTags(fields, read_groups_, request_.tag_conflict()));
+    line_.resize(tags_offset);
     line_ += tags;
   }
   if (!request_.read_group_id().empty()) SetReadGroupTag(tags_offset);
@@ -229,7 +246,10 @@ absl::Status SamEncoder::ConvertRecord() {
     reference_ids[0] = ReplaceReferenceName(fields.reference_name, "0");
   }
   kstring_t text{.l = line_.size(), .m = line_.size() + 1, .s = line_.data()};
-  if (sam_parse1(&text, header_.get(), record_.get()) >= 0 && record_->core.pos < INT32_MAX) {
+  if (sam_parse1(&text, header_.get(), record_.get()) >= 0) {
+    if (request_.format() == EncodingRequest::BAM || run_writer_ != nullptr) {
+      FF_RETURN_IF_ERROR(CheckBamLimits(*record_));
+    }
     for (int32_t* const id : {&record_->core.tid, &record_->core.mtid}) {
       if (!references_.empty() && *id >= 0) *id = reference_ids.at(*id);
     }

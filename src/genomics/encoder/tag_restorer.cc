@@ -22,6 +22,12 @@ std::string_view FindTag(std::string_view tags, std::string_view prefix) {
   return {};
 }
 
+// Each of `tags` follows a tab.
+void RemoveTag(std::string& tags, std::string_view tag) {
+  const size_t offset = tags.find(std::string("\t").append(tag));
+  if (offset != std::string::npos) tags.erase(offset, tag.size() + 1);
+}
+
 // `read_tags` are all tags of the read. An entry has a type if sequencers or barcode tools use the
 // same name with another.
 bool DescribesAlignment(std::string_view tag, std::string_view read_tags) {
@@ -91,20 +97,26 @@ TagRestorer::TagRestorer(std::string_view tagged_reads) {
   }
 }
 
-absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
-                                                    const ReadGroupRule& read_groups) {
-  std::string selected_tags;
-  if (reads_by_name_.empty()) return selected_tags;
+absl::StatusOr<std::string> TagRestorer::MergeTags(const SamFields& record,
+                                                   const ReadGroupRule& read_groups,
+                                                   EncodingRequest::TagConflict conflict_rule) {
+  std::string merged_tags(record.tags);
+  std::vector<std::string> conflicts;
   FF_ASSIGN_OR_RETURN(const Read* const read, FindRead(record));
   const bool has_all_bases = record.bases != "*" && record.bases.size() == read->bases.size();
   for (std::string_view tags = read->tags; !tags.empty();) {
     const std::string_view tag = TakeField(tags, '\t');
     const std::string name(tag.substr(0, 2));
-    if (DescribesAlignment(tag, read->tags) ||
-        record.tags.find("\t" + name + ":") != std::string_view::npos ||
-        (name == "RG" && !read_groups.keeps_tags) ||
+    const std::string_view program_tag = FindTag(record.tags, name + ":");
+    if (DescribesAlignment(tag, read->tags) || tag == program_tag ||
+        (name == "RG" && (!read_groups.keeps_tags || !program_tag.empty())) ||
         (DescribesBaseModifications(name) && !has_all_bases)) {
       continue;
+    }
+    if (!program_tag.empty()) {
+      if (conflict_rule == EncodingRequest::KEEP_PROGRAM_TAG) continue;
+      if (conflict_rule == EncodingRequest::FAIL_TASK) conflicts.emplace_back(tag.substr(0, 4));
+      RemoveTag(merged_tags, program_tag);
     }
     if (tag.starts_with("RG:Z:") && !read_groups.program_ids.empty() &&
         !read_groups.program_ids.contains(std::string(tag.substr(5)))) {
@@ -113,9 +125,14 @@ absl::StatusOr<std::string> TagRestorer::SelectTags(const SamFields& record,
           "the program all of its @RG lines, or none",
           std::string(tag)));
     }
-    selected_tags.append("\t").append(tag);
+    merged_tags.append("\t").append(tag);
   }
-  return selected_tags;
+  if (conflicts.empty()) return merged_tags;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "cannot keep %s of the BAM input: the program wrote another tag of that name for the read "
+      "\"%s\", and a record can have only one; choose with --tag-conflict input or --tag-conflict "
+      "program",
+      absl::StrJoin(conflicts, " and "), absl::CHexEscape(std::string(record.name))));
 }
 
 absl::Status TagRestorer::CheckHasNoTags(absl::string_view cause) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "genomics/alignments/encoding_request.h"
 #include "genomics/encoder/sam_fields.h"
 
 namespace flockfork {
@@ -21,9 +22,12 @@ class TagRestorer {
   // `tagged_reads` is from TakeTaggedReads, and must outlive the object.
   explicit TagRestorer(std::string_view tagged_reads);
 
-  // Returns the tags to append to `record`, each after a tab. Call it for the records in their
-  // order. Fails if the record's read cannot be identified.
-  absl::StatusOr<std::string> SelectTags(const SamFields& record, const ReadGroupRule& read_groups);
+  // Returns the tags of `record` and then those of its read, each after a tab. Call it for the
+  // records in their order. Fails if the record's read cannot be identified.
+  absl::StatusOr<std::string> MergeTags(const SamFields& record, const ReadGroupRule& read_groups,
+                                        EncodingRequest::TagConflict conflict_rule);
+
+  bool HasReads() const { return !reads_by_name_.empty(); }
 
   // For a task whose output is not SAM. Fails if a read has a tag that SAM output would keep.
   // The error has `cause`, which ends with a remedy.

@@ -38,13 +38,13 @@ absl::StatusOr<proto::ContentVersion> ReadInputVersion(const std::string& name,
 
 // A URL that its server refuses counts as deleted, since S3 reports a missing object as forbidden
 // to a user who cannot list the bucket.
-absl::Status AddRemainingInputs(const std::vector<std::string>& lanes, proto::JobRequest& request) {
-  FF_ASSIGN_OR_RETURN(const auto credentials, CredentialSource::Load(lanes));
+absl::Status AddRemainingInputs(const std::vector<std::string>& names, proto::JobRequest& request) {
+  FF_ASSIGN_OR_RETURN(const auto credentials, CredentialSource::Load(names));
   bool has_server_failed = false;  // Each further request could take as long.
-  for (const std::string& lane : lanes) {
+  for (const std::string& name : names) {
     proto::ContentVersion& version = *request.add_input_versions();
-    if (has_server_failed && IsUrl(lane)) continue;
-    const absl::StatusOr<proto::ContentVersion> result = ReadInputVersion(lane, *credentials);
+    if (has_server_failed && IsUrl(name)) continue;
+    const absl::StatusOr<proto::ContentVersion> result = ReadInputVersion(name, *credentials);
     if (result.ok()) {
       version = *result;
     } else if (IsHostStorageError(result.status())) {
@@ -112,10 +112,10 @@ absl::StatusOr<std::vector<std::string>> ListDifferences(const DetachedSubmissio
   }
   proto::JobRequest current = DescribeOptions(submission);
   FF_RETURN_IF_ERROR(AddCurrentProgram(submission, earlier.program(), current));
-  std::vector<std::string> lanes = ListLanePaths(submission.options);
-  FF_RETURN_IF_ERROR(AddRemainingInputs(lanes, current));
-  std::ranges::transform(lanes, lanes.begin(), RedactInputName);
-  return ListRequestDifferences(earlier, current, lanes);
+  std::vector<std::string> names = ListReadPaths(submission.options);
+  FF_RETURN_IF_ERROR(AddRemainingInputs(names, current));
+  std::ranges::transform(names, names.begin(), RedactInputName);
+  return ListRequestDifferences(earlier, current, names);
 }
 
 }  // namespace
@@ -124,9 +124,9 @@ absl::StatusOr<proto::JobRequest> DescribeNewRequest(const DetachedSubmission& s
                                                      const proto::ProgramDescription& program) {
   proto::JobRequest request = DescribeOptions(submission);
   FF_ASSIGN_OR_RETURN(*request.mutable_program(), ReadIdentity(submission, program));
-  for (const std::string& lane : ListLanePaths(submission.options)) {
+  for (const std::string& name : ListReadPaths(submission.options)) {
     FF_ASSIGN_OR_RETURN(*request.add_input_versions(),
-                        ReadInputVersion(lane, *submission.options.credentials));
+                        ReadInputVersion(name, *submission.options.credentials));
   }
   return request;
 }

@@ -106,7 +106,7 @@ std::string FormatParent(const proto::JobRequest& request) {
 
 std::vector<std::string> ListRequestDifferences(const proto::JobRequest& earlier,
                                                 const proto::JobRequest& current,
-                                                const std::vector<std::string>& lane_names) {
+                                                const std::vector<std::string>& input_names) {
   Differences differences;
   ComparePrograms(earlier.program(), current.has_program() ? current.program() : earlier.program(),
                   differences);
@@ -118,10 +118,10 @@ std::vector<std::string> ListRequestDifferences(const proto::JobRequest& earlier
                                                          " and is ", FormatParent(current)));
   }
   CompareOptions(earlier.options(), current.options(), differences);
-  const int lane_count = std::min({earlier.input_versions_size(), current.input_versions_size(),
-                                   static_cast<int>(lane_names.size())});
-  for (int index = 0; index < lane_count; ++index) {
-    CompareVersions("the input " + lane_names[index], earlier.input_versions(index),
+  const int input_count = std::min({earlier.input_versions_size(), current.input_versions_size(),
+                                    static_cast<int>(input_names.size())});
+  for (int index = 0; index < input_count; ++index) {
+    CompareVersions("the input " + input_names[index], earlier.input_versions(index),
                     current.input_versions(index), differences);
   }
   return differences;

@@ -8,9 +8,9 @@
 namespace flockfork {
 
 // Returns one clause for each way in which `current` can give another output than `earlier`. What
-// either lacks is no difference. `lane_names` name the elements of input_versions.
+// either lacks is no difference. `input_names` name the elements of input_versions.
 std::vector<std::string> ListRequestDifferences(const proto::JobRequest& earlier,
                                                 const proto::JobRequest& current,
-                                                const std::vector<std::string>& lane_names);
+                                                const std::vector<std::string>& input_names);
 
 }  // namespace flockfork

@@ -50,6 +50,10 @@ CommandJobIo::CommandJobIo(const MapOptions& options, const AdminClient& client,
   if (options_.is_sorted) encoding_.EnableSort(HasOutputIndex(options_));
   if (options_.marks_duplicates) encoding_.EnableDuplicateMarking();
   if (!options_.flagstat_path.empty()) encoding_.EnableFlagCounts();
+  if (!options_.tag_conflict.empty()) {
+    encoding_.SetTagConflict(options_.tag_conflict == "input" ? EncodingRequest::KEEP_INPUT_TAG
+                                                              : EncodingRequest::KEEP_PROGRAM_TAG);
+  }
 }
 
 absl::Status CommandJobIo::StartJob(const ParentFactory& create_parent) {

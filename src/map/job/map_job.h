@@ -27,6 +27,7 @@ struct MapOptions {
   std::map<std::string, std::string> merged_paths;  // As MergeOptions::destinations.
   bool has_own_program = false;                     // It uses no resident parent.
   std::vector<std::string> read_group_values;
+  std::string tag_conflict;  // "input", "program" or empty.
   std::optional<uint64_t> header_line_count;
   bool assumes_independence = false;
   bool allow_split_dependence = false;
