@@ -301,10 +301,21 @@ def test_record_at_the_end_of_a_sequence(shared_pool, tmp_path, alignment, is_de
 @pytest.mark.parametrize("option", ["--flagstat", "--duplicate-metrics"])
 def test_unusable_statistics_path_is_refused_before_the_program_runs(shared_pool, tmp_path, option):
     job = create_sam_job(tmp_path, REFERENCE_A, REFERENCE_A, 'echo started >&2; "$@"')
-    options = ("--sort", "--mark-duplicates", "--allow-split-dependence", f"{option}=absent/file")
-    error = run_map(shared_pool, job, "out.bam", *options, check=False).stderr
-    assert "cannot create output absent/file" in error and "started" not in error
-    job.assert_no_output_remains()
+    for path, expected_error in (
+        ("absent/file", "cannot create output absent/file"),
+        ("counts.gz", f"{option} writes plain text"),
+    ):
+        options = ("--sort", "--mark-duplicates", "--allow-split-dependence", f"{option}={path}")
+        error = run_map(shared_pool, job, "out.bam", *options, check=False).stderr
+        assert expected_error in error and "started" not in error
+        job.assert_no_output_remains()
+
+
+def test_all_statistics_can_be_discarded(shared_pool, tmp_path):
+    job = test_map_duplicates.create_job(tmp_path, test_map_duplicates.generate_reads(200, ""))
+    options = ("--mark-duplicates", "--flagstat=/dev/null", "--duplicate-metrics=/dev/null")
+    job.run_map(shared_pool, "--sort", *options)
+    assert job.output_path.read_text().startswith("@HD")
 
 
 def test_unsorted_tasks_need_one_order_of_read_groups(shared_pool, tmp_path):

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "genomics/lanes/lane_paths.h"
 #include "map/job/file_options.h"
+#include "output/output_format.h"
 #include "output/output_path.h"
 #include "storage/destination.h"
 #include "storage/url.h"
@@ -20,6 +21,7 @@ std::vector<std::string> ListReplacedPaths(const std::string& path) {
   if (path.empty()) return {};
   if (path == "-") return {"/dev/stdout"};
   std::vector<std::string> paths = {path};
+  if (std::error_code error; std::filesystem::is_character_file(path, error)) return paths;
   for (const std::filesystem::path& name : {ResolveOutputPath(path).value_or(path), {path}}) {
     std::ranges::move(ListIndexPaths(name), std::back_inserter(paths));
   }
@@ -70,6 +72,15 @@ absl::Status CheckInputName(const char* option_name, const std::string& name) {
                       option_name, redacted_name.substr(0, scheme_end)));
 }
 
+absl::Status CheckTextExtension(const char* option_name, const std::string& path) {
+  if (path.empty() || IsStreamOutput(path)) return absl::OkStatus();
+  const auto check = OutputFormatCheck::Create(path, /*is_encoded=*/false);
+  if (check.ok() && check->CheckEnd().ok()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s writes plain text, but the extension of %s names a binary format; choose another",
+      option_name, path));
+}
+
 absl::Status CheckSideOutputPath(const MapOptions& options, const FileOption& option) {
   const std::vector<std::string> paths = ListReplacedPaths(options.*option.path);
   const std::string message = absl::StrCat(option.name, " would overwrite the ");
@@ -79,7 +90,9 @@ absl::Status CheckSideOutputPath(const MapOptions& options, const FileOption& op
     FF_RETURN_IF_ERROR(CheckPathsAreDistinct(paths, ListReplacedPaths(options.*other.path),
                                              absl::StrCat(message, "file of ", other.name, " ")));
   }
-  return CheckPathsAreDistinct(paths, ListReplacedPaths(options.output_path), message + "output ");
+  FF_RETURN_IF_ERROR(
+      CheckPathsAreDistinct(paths, ListReplacedPaths(options.output_path), message + "output "));
+  return CheckTextExtension(option.name, options.*option.path);
 }
 
 }  // namespace
