@@ -358,6 +358,26 @@ def test_reference_and_outputs_in_s3(shared_pool, tmp_path, reference_path, sequ
     assert b"UR:" not in run_samtools("view", "-H", job.output_path)
 
 
+def test_job_key_compares_a_reference_in_s3(shared_pool, tmp_path, reference_path, sequences):
+    job = create_job(tmp_path, reference_path, sequences)
+    with run_s3_server(StorageNetwork(shared_pool)) as server:
+        url = f"{server.create_bucket()}/genome.fa"
+        options = ("--detach", "--job-key=cram", "--output-format=cram", f"--reference={url}")
+        environment = shared_pool.environment | format_s3_variables(server.endpoint_url)
+
+        def submit_job(check=True):
+            arguments = job.format_arguments(*options)
+            return shared_pool.run_command(*arguments, cwd=tmp_path, env=environment, check=check)
+
+        server.write_object(url, reference_path.read_bytes())
+        job_id = submit_job().stdout
+        shared_pool.run_command("wait", job_id.strip())
+        assert submit_job().stdout == job_id
+        server.write_object(url, reference_path.read_bytes().lower())
+        result = submit_job(check=False)
+    assert result.returncode == 1 and f"the input {url}" in result.stderr, result.stderr
+
+
 def test_reference_that_only_the_submitter_has(run_pool, tmp_path, reference_path, sequences):
     job = create_job(tmp_path, reference_path, sequences)
     job.output_path, job.clone_count = tmp_path / "out.cram", 2
