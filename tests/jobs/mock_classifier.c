@@ -18,7 +18,7 @@ int main(int argument_count, char** arguments) {
     if (position == 0 && getrandom(&position, 3, /*flags=*/0) == 3) ++position;
     const char* gate_path = strchr(header, '/');
     while (gate_path != NULL && access(gate_path, F_OK) == 0) usleep(20000);
-    printf("read\t0\tchr1\t%zu\t60\t4M\t*\t0\t0\tACGT\tIIII\n", position);
+    printf("read%zu\t0\tchr1\t%zu\t60\t4M\t*\t0\t0\tACGT\tIIII\n", position, position);
     fprintf(list, "%zu\n", position);
   }
   return fclose(list);

@@ -1,4 +1,7 @@
-"""Faults at each step of the publication of a BAM file, its index, a merged file and a report."""
+"""Faults at each step of the publication of an output, its index, a merged file and a report.
+
+A CRAM file also has flag counts and duplicate metrics.
+"""
 
 import contextlib
 import itertools
@@ -16,6 +19,8 @@ from local_pool import wait_until
 
 FAULTY_HOST = "host3"
 BATCH_SIZE = 6
+MODES = ("detached", "attached", "wrapper")
+FAULTS = ("kill", "remove", "crash", "pause")
 EARLIER_CONTENT = b"earlier\n"
 
 
@@ -27,13 +32,16 @@ def read_working_directory(pid):
 class StoppedJob:
     """A job whose controller, on FAULTY_HOST, is stopped before one of its calls."""
 
-    def __init__(self, site, mode):
+    def __init__(self, site, mode, suffix):
         self.site, self.mode = site, mode
-        self.sample, self._gate_path = site.create_gated_sample(".bam")
+        self.sample, self._gate_path = site.create_gated_sample(suffix)
         self.directory = self.sample.output_path.parent
         self.merged_path = self.directory / "positions"
         self.data_paths = [self.sample.output_path, self.merged_path]
-        self.data_paths += [Path(f"{self.sample.output_path}{end}") for end in (".bai", ".csi")]
+        self.data_paths += self.sample.get_statistics_paths().values()
+        other_index_suffix = ".crai" if self.sample.is_cram else ".bam.csi"
+        other_index_path = self.sample.output_path.with_suffix(other_index_suffix)
+        self.data_paths += [self.sample.get_index_path(), other_index_path]
         for path in (*self.data_paths, self.sample.report_path):
             path.write_bytes(EARLIER_CONTENT)
         self.process = None
@@ -108,6 +116,7 @@ class StoppedJob:
         assert stale_contents == [EARLIER_CONTENT] * keeps_earlier_file, self.call
         if is_published:
             assert self.sample.has_correct_output() and not self.data_paths[-1].exists(), self.call
+            assert self.sample.has_correct_statistics(), self.call
             assert list(map(int, self.merged_path.read_text().split())) == self.sample.positions
         else:
             assert {path.read_bytes() for path in self.data_paths} == {EARLIER_CONTENT}, self.call
@@ -122,11 +131,11 @@ def site(create_pool):
         yield site
 
 
-def stop_jobs_at_all_calls(site, mode):
+def stop_jobs_at_all_calls(site, mode, suffix):
     jobs = []
     with ThreadPoolExecutor(BATCH_SIZE) as executor:
         while all(job.call for job in jobs):
-            batch = [StoppedJob(site, mode) for _ in range(BATCH_SIZE)]
+            batch = [StoppedJob(site, mode, suffix) for _ in range(BATCH_SIZE)]
             list(executor.map(StoppedJob.stop_at_call, batch, itertools.count(len(jobs))))
             jobs += batch
     for job in jobs:
@@ -136,12 +145,17 @@ def stop_jobs_at_all_calls(site, mode):
     return [job for job in jobs if job.call]
 
 
-@pytest.mark.parametrize("fault", ["kill", "remove", "crash", "pause"])
-@pytest.mark.parametrize("mode", ["detached", "attached", "wrapper"])
-def test_state_and_files_agree_after_a_fault_at_any_call(site, mode, fault):
+@pytest.mark.parametrize(
+    "mode, fault, suffix",
+    [
+        *itertools.product(MODES, FAULTS, [".bam"]),
+        *itertools.product(["detached", "attached"], ["kill", "crash"], [".cram"]),
+    ],
+)
+def test_state_and_files_agree_after_a_fault_at_any_call(site, mode, fault, suffix):
     if mode == "detached":
         site.run_command("drain", "host2", "--no-wait")  # It is for the successors.
-    jobs = stop_jobs_at_all_calls(site, mode)
+    jobs = stop_jobs_at_all_calls(site, mode, suffix)
     site.run_command("drain", "host2", "--cancel")
     if fault in ("remove", "pause"):
         site.pool.inject_fault(FAULTY_HOST, "isolate")  # So the controllers hear of nothing.

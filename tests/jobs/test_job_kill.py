@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from file_views import run_view_pool
 from jobs.job_samples import Sample
+from jobs.job_samples import POSITIONS_OPTION
 from jobs.job_site import HOST_SETTINGS, list_temporary_files, open_job_site
 from local_pool import get_guest_path, wait_until
 from storage.s3_server import format_s3_variables, run_s3_server
@@ -314,9 +315,11 @@ def test_wrapper_finds_only_the_merged_file(site, has_earlier_file):
     assert sample.has_correct_output() and not list_temporary_files(sample)
 
 
-@pytest.mark.parametrize("is_collected", [False, True])
-def test_sorted_job_takes_its_files_from_the_repeated_runs(site, is_collected):
-    sample, gate_path = site.create_gated_sample(".bam")
+@pytest.mark.parametrize(
+    "is_collected, suffix", [(False, ".bam"), (True, ".bam"), (False, ".cram")]
+)
+def test_sorted_job_takes_its_files_from_the_repeated_runs(site, is_collected, suffix):
+    sample, gate_path = site.create_gated_sample(suffix)
     records = ["@0\nACGT\n+\nIIII\n"] * 20_000 + [f"@1 wait {gate_path}\nACGT\n+\nIIII\n"]
     sample.input_path.write_text("".join(records))
     directory = sample.input_path.parent
@@ -335,8 +338,8 @@ def test_sorted_job_takes_its_files_from_the_repeated_runs(site, is_collected):
     gate_path.unlink()
     assert process.wait(120) == 0, process.stderr.read()
     assert json.loads(sample.report_path.read_text())["sort"]["recomputed_task_count"] > 0
-    text = subprocess.check_output(["samtools", "view", sample.output_path], text=True)
-    lines = text.splitlines()
+    text = subprocess.check_output(["samtools", "view", POSITIONS_OPTION, sample.output_path])
+    lines = text.decode().splitlines()
     words = [word for path in directory.rglob("positions") for word in path.read_text().split()]
     is_equal = sorted(words) == sorted(line.split("\t")[3] for line in lines)
-    assert is_equal and len(lines) == len(records)
+    assert is_equal and len(lines) == len(records) and sample.has_correct_statistics()

@@ -20,6 +20,7 @@ from typing import IO, Any
 
 from promises.history import record_event
 from promises.map_scenarios import MapScenario
+from promises.marked_scenarios import find_summary_errors, prepare_marked_job
 from promises.requests import Request
 from promises.scenarios import Plan
 
@@ -122,12 +123,14 @@ class Client:
     def run_map_job(self, job: str, scenario: MapScenario, host: str | None) -> None:
         """Runs `flockfork map` into a pipe or onto an existing file, and records the output."""
         with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as pipe_stack:
-            output_path = Path(directory, f"{job}.bam" if scenario.is_bam else job)  # The label.
+            output_path = Path(directory, job + scenario.get_suffix())  # The label.
             output_path.write_bytes(PREVIOUS_MAP_OUTPUT)
             for owned_path in (output_path.parent, output_path):
                 os.chown(owned_path, scenario.uid, scenario.uid)
             pipe = pipe_stack.enter_context(_open_pipe(output_path)) if scenario.is_piped else None
             options = [*scenario.options, f"--output={'-' if pipe else output_path}"]
+            if scenario.marks_duplicates:
+                options += prepare_marked_job(scenario, output_path)
             for index, lanes in enumerate(scenario.inputs):
                 paths = [f"{directory}/input{index}-{number}" for number in range(len(lanes))]
                 for path, data in zip(paths, lanes, strict=True):
@@ -138,9 +141,12 @@ class Client:
             status = self._run_parent(job, "map", host, *arguments, pipe=pipe, uid=scenario.uid)
             pipe_stack.close()
             output = output_path.read_bytes() if output_path.exists() else b""
-        if scenario.is_bam and output != PREVIOUS_MAP_OUTPUT:
-            view = subprocess.run(["samtools", "view", "-"], input=output, capture_output=True)
-            output = view.stdout + view.stderr
+            if scenario.is_bam and output != PREVIOUS_MAP_OUTPUT:
+                command = ["samtools", "view", "--input-fmt-option=decode_md=0", str(output_path)]
+                view = subprocess.run(command, capture_output=True)
+                output = view.stdout + view.stderr
+            if scenario.marks_duplicates and status == 0:
+                output += "".join(find_summary_errors(output_path)).encode()
         fields = {"job": job, "call_time": call_time, "status": status}
         self.record_output(output, scenario.expected_output, scenario.is_piped, **fields)
 

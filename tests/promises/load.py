@@ -20,6 +20,7 @@ from promises.map_scenarios import (
     draw_resident_scenario,
     draw_sort_scenario,
 )
+from promises.marked_scenarios import draw_marked_scenario
 from promises.requests import USER_IDS, draw_request
 from promises.scenarios import ScenarioGenerator, ScenarioLimits, draw_skewed_index
 
@@ -96,6 +97,9 @@ def run_load(
                     JOB_RUNNERS[interface](BacklogJob(client, job, host, request, limits))
             elif limits.map_kind == "sort":
                 scenario = draw_sort_scenario(generator, limits.max_clone_count)
+                run_map_job(job, scenario, host, map_uid)
+            elif limits.map_kind == "marked":
+                scenario = draw_marked_scenario(generator, limits.max_clone_count)
                 run_map_job(job, scenario, host, map_uid)
             elif limits.map_kind == "resident":
                 run_resident_jobs(job, host, map_uid)

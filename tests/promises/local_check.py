@@ -55,6 +55,8 @@ PROFILES: dict[str, tuple[type[ScenarioGenerator], list[Callable[[FaultSchedule]
     "sort-faultless": (ScenarioGenerator, []),
     "sort-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "sort-compound": (ScenarioGenerator, [FaultSchedule.add_compound_faults]),
+    "marked-workers": (ScenarioGenerator, [FaultSchedule.add_worker_faults]),
+    "marked-mixed": (ScenarioGenerator, [FaultSchedule.add_mixed_faults]),
     "storage-workers": (ScenarioGenerator, [FaultSchedule.add_worker_faults]),
     "tasks-faultless": (TaskScenarioGenerator, []),
     "tasks-mixed": (
@@ -123,7 +125,7 @@ class LocalCheck:
             limits = replace(limits, backlog_hosts=hosts, max_clone_seconds=options.episode_seconds)
         elif profile == "rapid":
             limits = ScenarioLimits(limits.max_clone_count, max_image_mib=4, burst_probability=0.8)
-        elif profile.startswith(("resident", "detached", "sort")):
+        elif profile.startswith(("resident", "detached", "sort", "marked")):
             limits = replace(limits, map_kind=profile.partition("-")[0])
         settings = _get_settings(options) | {"hosts": self._hosts}
         client.record_event("settings", slack_seconds=options.slack_seconds, **settings)

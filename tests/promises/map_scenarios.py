@@ -53,6 +53,11 @@ class MapScenario:
     expected_output: bytes
     is_bam: bool = False  # expected_output then has its records as SAM.
     uid: int = 0
+    marks_duplicates: bool = False
+    reference: bytes = b""  # If not empty, the output is CRAM instead of BAM.
+
+    def get_suffix(self) -> str:
+        return ".cram" if self.reference else ".bam" if self.is_bam else ""
 
     def get_request(self) -> Request:
         """Returns the request of a job that states only its number of clones."""
@@ -69,11 +74,11 @@ def draw_map_scenario(generator: random.Random, max_clone_count: int) -> MapScen
     record_count = round(draw_log_uniform(generator, 1, MAX_SMALL_RECORD_COUNT))
     if generator.random() < 0.1:
         record_count = LARGE_RECORD_COUNT
-    files = [_draw_lines(generator, record_count) for _ in range(generator.choice([1, 1, 2]))]
+    files = [draw_lines(generator, record_count) for _ in range(generator.choice([1, 1, 2]))]
     options = [f"--clones={generator.randint(1, max_clone_count)}"]
     generator.randrange(3)  # Without this draw, each recorded seed would give another history.
     return MapScenario(
-        inputs=[[_encode_lines(generator, lines)] for lines in files],
+        inputs=[[encode_lines(generator, lines)] for lines in files],
         options=options,
         command=["sed", "-n", "p", "{}"] if len(files) == 1 else ["paste", "{1}", "{2}"],
         is_piped=generator.random() < 0.4,
@@ -86,7 +91,7 @@ def draw_resident_scenario(
 ) -> MapScenario:
     """A job in several lanes, for a resident parent that runs RESIDENT_COMMAND."""
     lanes = [
-        _draw_lines(generator, round(draw_log_uniform(generator, 1, MAX_SMALL_RECORD_COUNT / 2)))
+        draw_lines(generator, round(draw_log_uniform(generator, 1, MAX_SMALL_RECORD_COUNT / 2)))
         for _ in range(generator.randint(1, 4))
     ]
     return MapScenario(
@@ -106,11 +111,11 @@ def draw_resident_scenario(
 def draw_sort_scenario(generator: random.Random, max_clone_count: int) -> MapScenario:
     """The output is sorted by position, and reads of one position keep their order."""
     record_count = round(draw_log_uniform(generator, 1000, LARGE_RECORD_COUNT))
-    lines = _draw_lines(generator, record_count)
+    lines = draw_lines(generator, record_count)
     order = sorted((1 + i * POSITION_STEP % POSITION_COUNT, i) for i in range(record_count))
     row = b"read%d\t0\tchr1\t%d\t60\t%dM\t*\t0\t0\t%s\t*\n"
     return MapScenario(
-        inputs=[[_encode_lines(generator, lines)]],
+        inputs=[[encode_lines(generator, lines)]],
         options=[f"--clones={generator.randint(1, max_clone_count)}", "--sort"],
         command=["perl", "-e", ALIGNER_SCRIPT, "{}"],
         is_piped=False,
@@ -128,10 +133,10 @@ def _encode_lane(generator: random.Random, lines: list[bytes]) -> bytes:
         case 1:
             return lzma.compress(b"\n".join(lines), preset=0)
         case _:
-            return _encode_lines(generator, lines)
+            return encode_lines(generator, lines)
 
 
-def _draw_lines(generator: random.Random, record_count: int) -> list[bytes]:
+def draw_lines(generator: random.Random, record_count: int) -> list[bytes]:
     genome = bytes(generator.choices(b"ACGT", k=GENOME_LENGTH + READ_LENGTH))
     lines = []
     for index, offset in enumerate(generator.choices(range(GENOME_LENGTH), k=record_count)):
@@ -139,7 +144,7 @@ def _draw_lines(generator: random.Random, record_count: int) -> list[bytes]:
     return lines
 
 
-def _encode_lines(generator: random.Random, lines: list[bytes]) -> bytes:
+def encode_lines(generator: random.Random, lines: list[bytes]) -> bytes:
     """Chooses among forms that docs/map.md declares equivalent."""
     line_end = generator.choice([b"\n", b"\n", b"\r\n"])
     text = line_end.join(lines) + line_end * generator.choice([0, 1, 1, 3])

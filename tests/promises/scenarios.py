@@ -20,7 +20,7 @@ class ScenarioLimits:
     max_clone_count: int
     max_image_mib: int
     burst_probability: float = 0.1
-    map_kind: str = ""  # "resident", "detached" or "sort" selects only such `flockfork map` jobs.
+    map_kind: str = ""  # "resident", "detached", "sort" or "marked" selects only such `map` jobs.
     backlog_hosts: tuple[str, ...] = ()  # The hosts of a full pool. Selects the jobs of backlog.py.
     # The work of such a job. Beside waiting forks, a fork grows only for 3 s for each clone.
     max_clone_seconds: float = 30.0

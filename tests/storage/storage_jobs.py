@@ -45,7 +45,7 @@ class StorageJob:
         self.variables = format_s3_variables(proxy.endpoint_url)
         self.bucket_url = server.create_bucket()
         prefixes = {"file": str(directory), "s3": self.bucket_url, "http": self.bucket_url}
-        self.output_name = f"{prefixes[output_storage]}/{directory.name}" + ".bam" * scenario.is_bam
+        self.output_name = f"{prefixes[output_storage]}/{directory.name}" + scenario.get_suffix()
         self.write_content(self.output_name, PREVIOUS_MAP_OUTPUT)
         self.input_names = []
         for index, (content,) in enumerate(scenario.inputs):

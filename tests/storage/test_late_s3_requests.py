@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from storage.fault_proxy import create_s3_error, run_fault_proxy
 from storage.publication_jobs import BAI, BAM, CSI, REPORT, STEPS, PublicationJob, Step
-from storage.publication_jobs import is_published
+from storage.publication_jobs import CRAI, CRAM, FLAGSTAT, METRICS, is_published
 from storage.s3_server import format_s3_variables, run_s3_server
 from storage.storage_network import StorageNetwork
 
@@ -28,12 +28,19 @@ def job(server):
         yield PublicationJob(server, proxy)
 
 
+@pytest.fixture
+def cram_job(server):
+    with run_fault_proxy(server.network) as proxy:
+        yield PublicationJob(server, proxy, is_cram=True)
+
+
 def replace_output(job, endpoint_url, *options):
     input_url = f"{job.server.create_bucket()}/in.fa"
     job.server.write_object(input_url, b">read7\n%s\n" % (b"C" * READ_LENGTH))
+    options += (f"--reference={job.bucket_url}/genome.fa",) * job.is_cram
     job.pool.run_command(
         *("map", "--clones=1", "--fork-timeout-ms=60000", *options, f"--input={input_url}"),
-        *(f"--output={job.bucket_url}/{BAM}", "--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
+        *(f"--output={job.bucket_url}/{job.keys[0]}", "--", "perl", "-e", ALIGNER_SCRIPT, "{}"),
         env=job.pool.environment | format_s3_variables(endpoint_url),
     )
 
@@ -73,6 +80,23 @@ def test_late_request_spares_the_files_of_a_later_job(job, step):
     with delay_step(job, STEPS[step]) as process:
         objects = run_later_job(job, "--sort", f"--report={job.bucket_url}/{REPORT}")
     assert process.returncode == 0 and job.read_objects() == objects and job.count_uploads() == 0
+
+
+@pytest.mark.parametrize("step", ["commit_index", "commit_flagstat", "commit_metrics"])
+def test_late_request_spares_the_index_and_statistics_of_a_later_cram(cram_job, step):
+    job = cram_job
+    names = {"report": REPORT, "flagstat": FLAGSTAT, "duplicate-metrics": METRICS}
+    options = [f"--{option}={job.bucket_url}/{key}" for option, key in names.items()]
+    with delay_step(job, job.steps[step]) as process:
+        objects = run_later_job(job, "--sort", "--mark-duplicates", *options)
+    assert process.returncode == 0 and job.read_objects() == objects and job.count_uploads() == 0
+
+
+def test_late_crai_does_not_stay_beside_an_unsorted_cram(cram_job):
+    with delay_step(cram_job, cram_job.steps["commit_index"]) as process:
+        output = run_later_job(cram_job)[CRAM]
+    objects = cram_job.read_objects()
+    assert process.returncode == 0 and CRAI not in objects and objects[CRAM] == output
 
 
 @pytest.mark.parametrize("has_old_indexes", [False, True])

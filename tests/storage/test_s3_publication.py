@@ -24,6 +24,14 @@ FAULT_POINTS = [
     *((name, False) for name, step in STEPS.items() if step.phase not in ("begin", "head", "read")),
     *((name, True) for name in ("commit_output", "commit_index", "commit_report")),
 ]
+# The steps that only the job of a CRAM file has, and those around the commit of its output.
+CRAM_FAULT_POINTS = [
+    *((name, False) for name in ("write_flagstat", "write_metrics")),
+    *((name, False) for name in ("commit_flagstat", "commit_metrics")),
+    *((name, False) for name in ("invalidate_second_index", "commit_output", "commit_index")),
+    *((name, True) for name in ("commit_output", "commit_flagstat")),
+]
+CASES = [(False, point) for point in FAULT_POINTS] + [(True, point) for point in CRAM_FAULT_POINTS]
 FINAL_STATES = ("succeeded", "failed", "killed", "unknown")
 
 
@@ -54,7 +62,7 @@ class HeldJob(PublicationJob):
             return response
 
         self.proxy.handle_request = hold_repetition
-        self.intercept_step(STEPS[name], hold_request)
+        self.intercept_step(self.steps[name], hold_request)
 
     def release_step(self):
         self.is_faulted.set()
@@ -70,7 +78,7 @@ class HeldJob(PublicationJob):
 
 @pytest.fixture
 def pool(create_pool):
-    return create_pool(5, settings={"core_count": 2 * len(FAULT_POINTS)})
+    return create_pool(5, settings={"core_count": 2 * len(CASES)})
 
 
 @pytest.fixture
@@ -80,8 +88,8 @@ def start_jobs(pool):
 
         def start_all(*options, host=None):
             jobs = []
-            for point in FAULT_POINTS:
-                job = HeldJob(server, stack.enter_context(run_fault_proxy(server.network)))
+            for is_cram, point in CASES:
+                job = HeldJob(server, stack.enter_context(run_fault_proxy(server.network)), is_cram)
                 job.variables |= restrict_keys(server, *DOCUMENTED_ACTIONS)
                 job.hold_step(*point)
                 stack.callback(job.release_step)
@@ -197,10 +205,11 @@ def test_attached_job_is_paused_at_each_step(start_jobs, pool):
         job.assert_outcome(job.read_objects(), state)
 
 
-def test_successor_aborts_an_unrecorded_upload(pool):
+@pytest.mark.parametrize("is_cram", [False, True])
+def test_successor_aborts_an_unrecorded_upload(pool, is_cram):
     with run_s3_server(StorageNetwork(pool)) as server, run_fault_proxy(server.network) as proxy:
-        job = HeldJob(server, proxy)
-        job.hold_step("begin_index", is_early=True)
+        job = HeldJob(server, proxy, is_cram)
+        job.hold_step("begin_metrics" if is_cram else "begin_index", is_early=True)
         job.job_id = job.start_map("--detach", "--clone-hosts=host1,host2").stdout.read().strip()
         try:
             assert job.is_held.wait(90)
