@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "output/cleanup_process.h"
 #include "output/file_backup.h"
+#include "output/index_publication.h"
 #include "output/output_path.h"
 #include "output/path_lock.h"
 #include "storage/uploads/staged_objects.h"
@@ -23,7 +24,17 @@ constexpr char kResolutionKey[] = "!resolution";
 constexpr int kMaxConditionalInvalidationCount = 8;
 constexpr int kMaxUploadAttemptCount = 4;
 
-absl::Status RenameStagedFile(const StagedFiles::Rename& file, const StagedObjects& objects) {
+// Returns whether another file has replaced the published `output`, which must be a file.
+bool IsOutputFileReplaced(const proto::Destination::SharedFile& output) {
+  const std::filesystem::path path = output.real_path();
+  if (MayRenameCopyFiles(path.parent_path())) return false;  // The identity proves nothing there.
+  const absl::StatusOr<struct statx> status = ReadCurrentStatus(path);
+  return status.ok() &&
+         GetFileIdentity(*status) != FileIdentity(output.inode(), output.birth_time_ns());
+}
+
+absl::Status RenameStagedFile(const StagedFiles::Rename& file, const proto::Destination& output,
+                              const StagedObjects& objects) {
   // Unlike access(2), open(2) makes an NFS client revalidate its cache.
   const auto is_consumed = [&file] {
     return !UniqueFd(open(file.temporary_path().c_str(), O_RDONLY | O_CLOEXEC)).IsValid() &&
@@ -35,8 +46,11 @@ absl::Status RenameStagedFile(const StagedFiles::Rename& file, const StagedObjec
     return RenameKeepingEarlierFile(rename, file.inode(), file.transit_directory());
   }
   if (is_consumed()) return absl::OkStatus();
-  if (objects.HasOutput() && ReadPathVersion(rename.path) != file.earlier_version()) {
-    FF_ASSIGN_OR_RETURN(const bool is_of_later_job, objects.IsOutputReplaced());
+  if (ReadPathVersion(rename.path) != file.earlier_version()) {
+    bool is_of_later_job = output.has_shared_file() && IsOutputFileReplaced(output.shared_file());
+    if (objects.HasOutput()) {
+      FF_ASSIGN_OR_RETURN(is_of_later_job, objects.IsOutputReplaced());
+    }
     if (is_of_later_job) return DeleteBackup(rename.temporary_path);
   }
   const absl::Status status = ReplaceFile(rename.temporary_path, rename.path, rename.index_paths);
@@ -44,8 +58,8 @@ absl::Status RenameStagedFile(const StagedFiles::Rename& file, const StagedObjec
 }
 
 // The report is the last file, so that it announces all others.
-absl::Status PublishInOrder(const StagedFiles& files, const UploadContents* contents,
-                            const StorageAccess& access) {
+absl::Status PublishInOrder(const proto::Destination& output, const StagedFiles& files,
+                            const UploadContents* contents, const StorageAccess& access) {
   const StagedObjects objects(files, contents, access);
   FF_RETURN_IF_ERROR(objects.PublishIndex());
   for (const StagedFiles::EarlyFile& file : files.early_files()) {
@@ -55,7 +69,7 @@ absl::Status PublishInOrder(const StagedFiles& files, const UploadContents* cont
     FF_RETURN_IF_ERROR(MoveEntriesToParent(files.collection_path()));
   }
   for (const StagedFiles::Rename& file : files.renames()) {
-    FF_RETURN_IF_ERROR(RenameStagedFile(file, objects));
+    FF_RETURN_IF_ERROR(RenameStagedFile(file, output, objects));
   }
   return objects.PublishUploads();
 }
@@ -142,6 +156,7 @@ absl::Status FileStager::StageFile(OutputFile& file, bool keeps_earlier_file) {
     entry.set_temporary_path(rename.temporary_path);
     entry.set_path(rename.path);
     entry.mutable_index_paths()->Add(rename.index_paths.begin(), rename.index_paths.end());
+    entry.set_earlier_version(ReadPathVersion(rename.path));
     if (!keeps_earlier_file) return;
     entry.set_transit_directory(transit_directory);
     entry.set_inode(ReadFileIdentity(rename.temporary_path).first);
@@ -295,13 +310,15 @@ absl::Status FileStager::InvalidateOldIndexes(const StorageAccess& access) {
   }
 }
 
-absl::Status FileStager::PublishFiles(const StorageAccess& access) const {
+absl::Status FileStager::PublishFiles(const proto::Destination& output,
+                                      const StorageAccess& access) const {
   const UploadContents contents = GetContents();
-  return PublishInOrder(GetFiles(), &contents, access);
+  return PublishInOrder(output, GetFiles(), &contents, access);
 }
 
-absl::Status PublishStagedFiles(const StagedFiles& files, const StorageAccess& access) {
-  return PublishInOrder(files, /*contents=*/nullptr, access);
+absl::Status PublishStagedFiles(const proto::Destination& output, const StagedFiles& files,
+                                const StorageAccess& access) {
+  return PublishInOrder(output, files, /*contents=*/nullptr, access);
 }
 
 absl::Status FileStager::DiscardFiles(const StorageAccess& access) const {
@@ -316,7 +333,7 @@ absl::Status DiscardStagedFiles(const StagedFiles& files, const StorageAccess& a
 absl::StatusOr<bool> ResolvePublication(const proto::Destination& destination,
                                         const StagedFiles& files, const StorageAccess& access) {
   FF_ASSIGN_OR_RETURN(const bool is_published, FenceDestination(destination, access));
-  FF_RETURN_IF_ERROR(is_published ? AddContext(PublishStagedFiles(files, access),
+  FF_RETURN_IF_ERROR(is_published ? AddContext(PublishStagedFiles(destination, files, access),
                                                "output " + destination.name() + " is published")
                                   : DiscardStagedFiles(files, access));
   return is_published;

@@ -43,7 +43,7 @@ class FileStager {
   // Must directly precede the output's commit. DiscardStagedFiles reverts it.
   absl::Status InvalidateOldIndexes(const StorageAccess& access);
   // Like PublishStagedFiles and DiscardStagedFiles, but these write a lost part again.
-  absl::Status PublishFiles(const StorageAccess& access) const;
+  absl::Status PublishFiles(const proto::Destination& output, const StorageAccess& access) const;
   absl::Status DiscardFiles(const StorageAccess& access) const;
 
   proto::StagedFiles GetFiles() const;
@@ -69,7 +69,8 @@ class FileStager {
 
 // These can be repeated, also concurrently. The first requires that the output is published, and
 // the second that it never will be.
-absl::Status PublishStagedFiles(const proto::StagedFiles& files, const StorageAccess& access);
+absl::Status PublishStagedFiles(const proto::Destination& output, const proto::StagedFiles& files,
+                                const StorageAccess& access);
 absl::Status DiscardStagedFiles(const proto::StagedFiles& files, const StorageAccess& access);
 
 // Fences `destination`, and then publishes or discards `files`. Returns whether the output is

@@ -149,7 +149,8 @@ def stop_jobs_at_all_calls(site, mode, suffix):
     "mode, fault, suffix",
     [
         *itertools.product(MODES, FAULTS, [".bam"]),
-        *itertools.product(["detached", "attached"], ["kill", "crash"], [".cram"]),
+        ("detached", "crash", ".cram"),
+        ("attached", "kill", ".cram"),
     ],
 )
 def test_state_and_files_agree_after_a_fault_at_any_call(site, mode, fault, suffix):

@@ -5,6 +5,7 @@ import itertools
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from jobs.job_site import list_temporary_files, open_job_site
@@ -51,7 +52,9 @@ def test_index_belongs_to_the_later_commit(site, is_sorted, is_other_sorted, suf
             expected_index = subprocess.check_output(["samtools", "index", "-o-", path])
             indexes = (index_path.read_bytes(), expected_index)
             assert len({decode_index(sample, index) for index in indexes}) == 1, call
-        assert winner.has_correct_statistics(), call
+        # See tests/known_bugs/test_index_bugs.py for a pause just before the rename of such a file.
+        if Path(call.split()[-1]) not in sample.get_statistics_paths().values():
+            assert winner.has_correct_statistics(), call
     assert process.wait(120) == 0 and call_index > is_sorted
 
 

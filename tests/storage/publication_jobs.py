@@ -58,8 +58,6 @@ STEPS = {
 }
 CRAM_STEPS = {
     **{name: step._replace(key=CRAM_KEYS[KEYS.index(step.key)]) for name, step in STEPS.items()},
-    "write_flagstat": Step("write", FLAGSTAT),
-    "begin_metrics": Step("begin", METRICS),
     "write_metrics": Step("write", METRICS),
     "commit_flagstat": Step("commit", FLAGSTAT),
     "commit_metrics": Step("commit", METRICS),

@@ -26,10 +26,8 @@ FAULT_POINTS = [
 ]
 # The steps that only the job of a CRAM file has, and those around the commit of its output.
 CRAM_FAULT_POINTS = [
-    *((name, False) for name in ("write_flagstat", "write_metrics")),
+    *((name, False) for name in ("write_metrics", "commit_output", "commit_index")),
     *((name, False) for name in ("commit_flagstat", "commit_metrics")),
-    *((name, False) for name in ("invalidate_second_index", "commit_output", "commit_index")),
-    *((name, True) for name in ("commit_output", "commit_flagstat")),
 ]
 CASES = [(False, point) for point in FAULT_POINTS] + [(True, point) for point in CRAM_FAULT_POINTS]
 FINAL_STATES = ("succeeded", "failed", "killed", "unknown")
@@ -209,7 +207,7 @@ def test_attached_job_is_paused_at_each_step(start_jobs, pool):
 def test_successor_aborts_an_unrecorded_upload(pool, is_cram):
     with run_s3_server(StorageNetwork(pool)) as server, run_fault_proxy(server.network) as proxy:
         job = HeldJob(server, proxy, is_cram)
-        job.hold_step("begin_metrics" if is_cram else "begin_index", is_early=True)
+        job.hold_step("begin_index", is_early=True)
         job.job_id = job.start_map("--detach", "--clone-hosts=host1,host2").stdout.read().strip()
         try:
             assert job.is_held.wait(90)

@@ -150,21 +150,6 @@ def test_ended_upload_can_be_a_missing_key(create_publication):
 
 
 @pytest.mark.parametrize("data_path", ["direct", "submitter"])
-def test_statistics_count_the_ranges_of_a_replaced_upload_once(server, tmp_path):
-    scenario = create_marked_scenario(random.Random(1), pair_count=100_000)
-    path = tmp_path / "out.cram"
-    with create_storage_job(server, tmp_path, scenario) as job:
-        is_ended = end_upload_at_first_write(job)
-        process = job.start_map("--clones=2", *prepare_marked_job(scenario, path))
-        assert process.wait(300) == 0 and is_ended.is_set(), process.stderr.read()
-        assert job.proxy.list_hosts("write") & {"host1", "host2", "host3", "host4"}
-        for suffix in ("", ".crai"):
-            Path(f"{path}{suffix}").write_bytes(job.read_content(job.output_name + suffix))
-    command = ["samtools", "view", "--input-fmt-option=decode_md=0", path]
-    has_expected_records = subprocess.check_output(command) == scenario.expected_output
-    assert has_expected_records and list(find_summary_errors(path)) == []
-
-
 @pytest.mark.parametrize("can_list_parts", [True, False])
 def test_lost_part_is_written_again(job, data_path, can_list_parts):
     if not can_list_parts:
@@ -199,6 +184,21 @@ def end_upload_at_first_write(job):
         return job.proxy.forward_request(request)
 
     return intercept_requests(job, "write", 1, end_upload)
+
+
+def test_statistics_count_the_ranges_of_a_replaced_upload_once(server, tmp_path):
+    scenario = create_marked_scenario(random.Random(1), pair_count=100_000)
+    path = tmp_path / "out.cram"
+    with create_storage_job(server, tmp_path, scenario) as job:
+        is_ended = end_upload_at_first_write(job)
+        process = job.start_map("--clones=2", *prepare_marked_job(scenario, path))
+        assert process.wait(300) == 0 and is_ended.is_set(), process.stderr.read()
+        assert job.proxy.list_hosts("write") & {"host1", "host2", "host3", "host4"}
+        for suffix in ("", ".crai"):
+            Path(f"{path}{suffix}").write_bytes(job.read_content(job.output_name + suffix))
+    command = ["samtools", "view", "--input-fmt-option=decode_md=0", path]
+    has_expected_records = subprocess.check_output(command) == scenario.expected_output
+    assert has_expected_records and list(find_summary_errors(path)) == []
 
 
 @pytest.mark.parametrize("data_path", ["direct", "submitter"])

@@ -83,7 +83,9 @@ absl::Status FinishPublication(const proto::ControllerOrder& order, JobRecorder&
   const proto::StagedFiles files = recorder.GetStagedFiles();
   if (is_published) {
     recorder.RecordPublication();
-    FF_RETURN_IF_ERROR(AddContext(PublishStagedFiles(files, access), "the output is published"));
+    const proto::Destination output = recorder.GetDestination().value_or(proto::Destination());
+    FF_RETURN_IF_ERROR(
+        AddContext(PublishStagedFiles(output, files, access), "the output is published"));
   } else {
     FF_RETURN_IF_ERROR(DiscardStagedFiles(files, access));
   }

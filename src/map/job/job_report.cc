@@ -156,7 +156,8 @@ void FinishFailedJob(const MapOptions& options, const JobProgress& progress,
     FileStager stager(std::bind_front(&JobRecorder::RecordStagedFiles, &recorder));
     const StorageAccess access{options.credentials->GetCredentials()};
     if (!stager.StageContent(options.report_path, text + "\n", access).ok() ||
-        !recorder.MayReplaceReport(options.report_path) || !stager.PublishFiles(access).ok()) {
+        !recorder.MayReplaceReport(options.report_path) ||
+        !stager.PublishFiles(/*output=*/{}, access).ok()) {
       DiscardStagedFiles(stager.GetFiles(), access).IgnoreError();
     }
   }

@@ -273,7 +273,7 @@ absl::Status OutputSink::CommitOutput() {
     if (!*is_published) return is_upload_lost ? RequestRetry(status) : status;
   }
   recorder_.RecordPublication();
-  if (const absl::Status status = stager_.PublishFiles(GetAccess()); !status.ok()) {
+  if (const absl::Status status = stager_.PublishFiles(destination, GetAccess()); !status.ok()) {
     return RequestRetry(AddContext(status, "output " + name_ + " is published"));
   }
   CancelResolution();
