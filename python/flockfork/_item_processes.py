@@ -78,6 +78,7 @@ class _Process:
     index: int  # The number of processes that the clone has started before it.
     page: StatusPage
     polled_task_count: int = 0
+    has_had_sibling: bool = False  # The kernel can kill several for one lack of memory.
 
     def poll_is_busy(self) -> bool:
         """Returns whether it has had a task since the last call."""
@@ -153,6 +154,8 @@ class ItemProcesses:
         elif pid > 0:
             self._processes[pid] = process
             self._started_count += 1
+            for each_process in self._processes.values():
+                each_process.has_had_sibling |= len(self._processes) > 1
         elif self._processes:
             self._limit.max_count = len(self._processes)
         else:
@@ -182,7 +185,7 @@ class ItemProcesses:
             self._exit_with_status(0)
         outcome = check_result(library.ff_end_task_child(
             self._cluster.handle, pid, wait_status, process.page.describe_item(),
-            other_count > 0 and not self._limit.is_fixed,
+            process.has_had_sibling and not self._limit.is_fixed,
         ))
         if outcome == _HOST_FAULT:
             self._exit_with_status(wait_status or signal.SIGKILL)

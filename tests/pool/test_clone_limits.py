@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -134,6 +135,40 @@ def test_unbounded_forks_leave_processes_to_others(pool):
     wait_until(lambda: (cgroup / "pids.events").read_text() != "max 0\n")
     for uid in (FIRST_UID, SECOND_UID):
         assert pool.run_consumer(uid, "three-processes", 1)["state"] == "succeeded"
+
+
+PYTHON_MEMORY_SCRIPT = """
+import flockfork, os, time
+def run_item(index):
+    with open(f"start.{index}", "a") as log:
+        log.write("x")
+    while index == 0 and (not os.path.exists("start.1") or os.path.getsize("start.1") < 2):
+        time.sleep(0.05)
+    return index and b"x" * (400 << 20)
+def allocate_beside_sibling(index):
+    open(f"pid.{index}", "a").write(f"{os.getpid()} ")
+    data = b"x" * (40 << 20)
+    other_path = f"pid.{1 - index}"
+    while not (os.path.exists(other_path) and (pids := open(other_path).read().split())):
+        time.sleep(0.05)
+    while not os.path.exists("killed") and os.path.exists(f"/proc/{pids[0]}"):
+        time.sleep(0.05)
+    os.makedirs("killed", exist_ok=True)
+    return len(data) >> 20
+keywords = dict(clone_count=1, timeout=60, memory_mib=80)
+try:
+    flockfork.map(run_item, range(2), max_attempts=2, processes_per_clone=2, **keywords)
+except flockfork.CloneFailedError as error:
+    print(error, os.path.getsize("start.0"))
+print(*flockfork.map(allocate_beside_sibling, range(2), max_attempts=1, core_count=2, **keywords))
+"""
+
+
+def test_python_item_that_lacks_memory_fails_alone(pool, tmp_path):
+    command = ("run", "--", sys.executable, "-c", PYTHON_MEMORY_SCRIPT)
+    failure, sizes = pool.run_command(*command, cwd=tmp_path).stdout.splitlines()
+    assert "item 1 failed" in failure and "exceeded the 80 MiB" in failure
+    assert failure.endswith(" 1") and sizes == "40 40"
 
 
 def test_task_process_fails_alone(pool):

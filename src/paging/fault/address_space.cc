@@ -370,10 +370,11 @@ absl::Status AddressSpace::DetectForeignCollapse() {
   return CanFill() ? collapse_detector_.CheckBlocks(tracker_.GetRegions()) : absl::OkStatus();
 }
 
-absl::Status AddressSpace::CheckAllBlocks() {
+absl::Status AddressSpace::CheckAllBlocks(HugeMappingCount& count) {
   const absl::ReaderMutexLock lock(&mutex_);
   const absl::MutexLock detector_lock(&detector_mutex_);
-  return CanFill() ? collapse_detector_.CheckAllBlocks(tracker_.GetRegions()) : absl::OkStatus();
+  return CanFill() ? collapse_detector_.CheckAllBlocks(tracker_.GetRegions(), count)
+                   : absl::OkStatus();
 }
 
 bool AddressSpace::ConfirmDiscards() {

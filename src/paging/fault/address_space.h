@@ -79,7 +79,7 @@ class AddressSpace {
 
   // See CollapseDetector.
   absl::Status DetectForeignCollapse();
-  absl::Status CheckAllBlocks();
+  absl::Status CheckAllBlocks(HugeMappingCount& count);
   bool ConfirmDiscards();
 
   // Fills the missing pages of `range` with zeros, unless an event is outstanding.

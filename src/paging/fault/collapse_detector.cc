@@ -16,24 +16,24 @@ constexpr size_t kMaxBlockCount = 2048;
 // A MADV_FREE that the kernel refuses raises the event too, and never takes effect.
 constexpr Duration kConfirmationTimeout = 50ms;
 
-// Returns how often the machine has mapped a huge page of a file.
-std::optional<uint64_t> ReadHugeMappingCount() {
+}  // namespace
+
+std::optional<uint64_t> HugeMappingCount::ReadOnce() {
+  if (std::exchange(has_read_, true)) return count_;
   constexpr std::string_view kName = "\nthp_file_mapped ";
   const std::string text = ReadTextFile("/proc/vmstat").value_or("");
   const size_t offset = text.find(kName);
-  if (offset == std::string::npos) return std::nullopt;
-  return ParseNumber(text.substr(offset + kName.size()));
+  if (offset != std::string::npos) count_ = ParseNumber(text.substr(offset + kName.size()));
+  return count_;
 }
-
-}  // namespace
 
 absl::Status CollapseDetector::CheckBlocks(const RegionTable& regions) {
   return CheckBlocksFrom(next_address_, kMaxBlockCount, regions);
 }
 
-absl::Status CollapseDetector::CheckAllBlocks(const RegionTable& regions) {
+absl::Status CollapseDetector::CheckAllBlocks(const RegionTable& regions, HugeMappingCount& count) {
   if (image_.GetMappedExtents().GetPages().GetSize() == 0) return absl::OkStatus();
-  const std::optional<uint64_t> mapping_count = ReadHugeMappingCount();
+  const std::optional<uint64_t> mapping_count = count.ReadOnce();
   if (mapping_count.has_value() && mapping_count == checked_mapping_count_) return absl::OkStatus();
   uint64_t next_address = 0;
   FF_RETURN_IF_ERROR(CheckBlocksFrom(next_address, SIZE_MAX, regions));

@@ -13,6 +13,16 @@
 
 namespace flockfork {
 
+// How often the machine has mapped a huge page of a file, as of the first call of ReadOnce.
+class HugeMappingCount {
+ public:
+  std::optional<uint64_t> ReadOnce();
+
+ private:
+  bool has_read_ = false;
+  std::optional<uint64_t> count_;
+};
+
 // Finds a huge page of the image file that exposes unfetched or discarded pages to a process. The
 // kernel sends no event for one. MADV_NOHUGEPAGE keeps other processes from creating it, and this
 // is a second check. See journal/foreign-collapse.md. Not thread-safe.
@@ -27,7 +37,7 @@ class CollapseDetector {
 
   // The same for all blocks. Does nothing if the machine has mapped no huge page of a file since
   // the previous call.
-  absl::Status CheckAllBlocks(const RegionTable& regions);
+  absl::Status CheckAllBlocks(const RegionTable& regions, HugeMappingCount& count);
 
   void HandleMove(AddressRange destination);
   // `range` was mapped from the image, and a discard of it has been reported.

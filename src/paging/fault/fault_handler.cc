@@ -139,8 +139,9 @@ absl::StatusOr<std::shared_ptr<AddressSpace>> FaultHandler::FindAddressSpace(
 }
 
 absl::Status FaultHandler::DetectForeignCollapse() const {
+  HugeMappingCount count;
   for (const auto& address_space : GetAddressSpaces()) {
-    FF_RETURN_IF_ERROR(address_space->CheckAllBlocks());
+    FF_RETURN_IF_ERROR(address_space->CheckAllBlocks(count));
   }
   return absl::OkStatus();
 }
