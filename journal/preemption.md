@@ -10,7 +10,7 @@ the forks that waited, and an elastic fork gave up a host only when it had no ta
 | Kill the clone as after a fault | It costs an attempt, and its restart precedes every request of the queue |
 | **Suspend it: 0.5 s for its tasks, then a kill. It keeps its ID and resumes through the queue** | The unfinished tasks run again |
 
-Only the last was built. Finished work is in job files, which outlive the clone.
+The last was built first. Finished work is in job files, which outlive the clone.
 
 The queue's evaluator selects the victims, since only it sees all forks. A clone is preempted for a higher priority of its own user, and for
 another user who then has at most an equal share. Under that rule the queue grants the room to the waiting fork, and the victim cannot take it
@@ -30,3 +30,17 @@ These figures are from the first version, before it was combined with the fixes 
 
 No finished task ran again. A wrong assumption was that a suspended clone can always be restored: see
 [the bug](bugs/suspended_job_waits_for_ever.md). A fork that has lost its snapshot is no longer preempted.
+
+## Freezing
+
+A suspension discards a batch of bwa that has run for a minute. The objection to freezing was that the reservation stays, so now the host returns the cores and keeps only the memory.
+
+| Question | Choice | Alternative and its problem |
+|---|---|---|
+| What stops | The task processes, by `SIGSTOP` | The whole clone, by the cgroup freezer: the worker's timeouts would expire and report healthy hosts as lost, and not every pool has a delegated cgroup |
+| How the queue sees it | It still occupies its host, counts in no share, and is preempted again without a wait | A request of its own for that one host: the coordinator would need a third kind of round, and grants a kind of host that is full |
+| Who thaws it | Its host, once admission has had the cores for 1 s | The evaluator, which exists only while the queue has entries |
+| When | Tasks older than 5 s, for at most 5 minutes | Always: a frozen clone cannot move to a free host |
+
+The evaluator decides by the stated memory, and the host by the measured one. After two refused starts the evaluator rules freezing out, which ends the frozen clone.
+A host thaws in any order, so its frozen clones must have one user and priority. The init processes are not stopped, so they still end their namespaces with the daemon.

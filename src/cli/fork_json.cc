@@ -67,6 +67,7 @@ Json DescribeClone(int clone_id, const proto::MemberRecord& clone) {
       {"result", clone.has_result() ? DescribeResult(clone.result()) : Json()},
       {"paging", DescribePaging(clone.paging())}};
   AddUsage(clone, description);
+  if (clone.is_frozen()) description["is_frozen"] = true;
   return description;
 }
 

@@ -23,7 +23,9 @@ constexpr Duration kPassInterval = 250ms;
 void HostDrainer::HandleAnnouncement(proto::AnnounceDrainReply& reply) {
   reply.set_task_queue_count(tasks_.CountUsedQueues());
   reply.set_job_file_count(handover_.CountRemainingFiles());
-  if (reply.clone_count() + reply.job_file_count() == 0 || has_thread_.exchange(true)) return;
+  const bool has_work =
+      reply.clone_count() + reply.job_file_count() > 0 || tasks_.HasPreemptedClone();
+  if (!has_work || has_thread_.exchange(true)) return;
   const auto start_thread = [this] { std::thread(&HostDrainer::VacateHost, this).detach(); };
   if (!TryStartThread(start_thread).ok()) has_thread_ = false;
 }
@@ -33,7 +35,8 @@ void HostDrainer::VacateHost() {
   for (;; std::this_thread::sleep_for(kPassInterval)) {
     const auto is_draining = catalog.IsDraining(context_.this_host.name(), GetStoreDeadline());
     if (!is_draining.ok()) continue;
-    const bool has_clones = context_.admission.GetUsage().clone_count > 0;
+    const bool has_clones =
+        context_.admission.GetUsage().clone_count > 0 || tasks_.HasPreemptedClone();
     if (!*is_draining || (!has_clones && handover_.CountRemainingFiles() == 0)) break;
     SuspendClones();
     if (const absl::Status status = handover_.CopyFiles(); !status.ok()) {
@@ -56,7 +59,7 @@ void HostDrainer::SuspendClones() {
     // Otherwise a drain of all hosts would wait for jobs that cannot finish.
     if (request.platform.ParseFromString(own_record->platform()) &&
         !RankHosts(*hosts, /*usage=*/{}, request).candidates.empty()) {
-      tasks_.SuspendClone(state->record.fork_id(), "its host is draining", kGracePeriod);
+      tasks_.PreemptClone(state->record.fork_id(), {"its host is draining", kGracePeriod});
     }
   }
 }

@@ -13,7 +13,8 @@ class PreemptionService final : public proto::ClonePreemption::Service {
                             const proto::PreemptCloneRequest* request,
                             proto::EmptyReply* /*reply*/) override {
     constexpr Duration kGracePeriod = 500ms;
-    tasks_.SuspendClone(request->fork_id(), "it was preempted by another fork", kGracePeriod);
+    tasks_.PreemptClone(request->fork_id(),
+                        {"it was preempted by another fork", kGracePeriod, request->may_freeze()});
     return grpc::Status::OK;
   }
 

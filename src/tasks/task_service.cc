@@ -272,8 +272,10 @@ absl::StatusOr<std::shared_ptr<TaskWorker>> TaskService::GetWorker(
   };
   if (!attempt->SetExitHandler(handle_exit)) return absl::CancelledError("the clone has exited");
   workers_.emplace(key, worker);
-  std::erase_if(preemptible_attempts_, [](const auto& entry) { return entry.second.expired(); });
-  if (state->record.is_preemptible()) preemptible_attempts_[hello.fork_id] = attempt;
+  std::erase_if(preemptors_, [](const auto& entry) { return entry.second->IsObsolete(); });
+  if (state->record.is_preemptible()) {
+    preemptors_[hello.fork_id] = std::make_shared<ClonePreemptor>(attempt, worker);
+  }
 
   std::thread([worker, source, revision = state->revision, is_elastic = state->record.is_elastic(),
                weak_attempt = std::weak_ptr(attempt)]() mutable {
@@ -335,24 +337,19 @@ absl::StatusOr<std::shared_ptr<TaskQueue>> TaskService::FindQueue(uint64_t queue
   return entry->queue;
 }
 
-void TaskService::SuspendClone(const std::string& fork_id, const std::string& reason,
-                               Duration grace_period) {
-  std::shared_ptr<CloneAttempt> attempt;  // Its destructor must not run under mutex_.
+void TaskService::PreemptClone(const std::string& fork_id, const PreemptionRequest& request) {
   absl::ReleasableMutexLock lock(&mutex_);
-  const auto preemptible_attempt = preemptible_attempts_.find(fork_id);
-  if (preemptible_attempt == preemptible_attempts_.end()) return;
-  attempt = preemptible_attempt->second.lock();
-  const auto entry = workers_.find(attempt.get());
-  if (entry == workers_.end() || !entry->second->StopClaims()) return;
-  spdlog::info("fork_id={} suspends its clone, because {}", fork_id, reason);
-  const AttemptOutcome outcome{.failure_reason = reason, .is_suspension = true};
-  const auto end_clone = [worker = entry->second, weak_attempt = std::weak_ptr(attempt), outcome,
-                          deadline = Clock::now() + grace_period] {
-    worker->FinishHeldTasks(deadline);
-    if (const std::shared_ptr<CloneAttempt> clone = weak_attempt.lock()) clone->Kill(outcome);
-  };
+  const auto entry = preemptors_.find(fork_id);
+  if (entry == preemptors_.end()) return;
+  const std::shared_ptr<ClonePreemptor> preemptor = entry->second;
   lock.Release();
-  if (!TryStartThread([&] { std::thread(end_clone).detach(); }).ok()) attempt->Kill(outcome);
+  preemptor->PreemptClone(request);
+}
+
+bool TaskService::HasPreemptedClone() {
+  const absl::MutexLock lock(&mutex_);
+  return std::ranges::any_of(preemptors_,
+                             [](const auto& entry) { return entry.second->IsPreempting(); });
 }
 
 size_t TaskService::CountUsedQueues() {

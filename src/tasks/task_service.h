@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/host/fork_table.h"
+#include "tasks/clone_preemptor.h"
 
 namespace flockfork {
 
@@ -39,9 +40,11 @@ class TaskService {
   // Returns the number of incomplete standalone queues whose forks may still run clones.
   size_t CountUsedQueues();
 
-  // Ends this host's clone of a preemptible fork once it has finished its tasks, or after
-  // `grace_period`. Does not wait. Has no effect before the clone's first claim.
-  void SuspendClone(const std::string& fork_id, const std::string& reason, Duration grace_period);
+  // Works as ClonePreemptor::PreemptClone for this host's clone of `fork_id`. Has no effect unless
+  // the fork is preemptible, and before the clone's first claim.
+  void PreemptClone(const std::string& fork_id, const PreemptionRequest& request);
+  // Also true for a frozen clone, which Admission does not count.
+  bool HasPreemptedClone();
 
   // Serves Control.ReadTaskDemand.
   proto::TaskDemand ReadDemand(const proto::ReadTaskDemandRequest& request);
@@ -78,7 +81,7 @@ class TaskService {
       ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<TaskQueue>> parent_queues_ ABSL_GUARDED_BY(mutex_);
   // By fork ID.
-  std::map<std::string, std::weak_ptr<CloneAttempt>> preemptible_attempts_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::shared_ptr<ClonePreemptor>> preemptors_ ABSL_GUARDED_BY(mutex_);
   std::map<const CloneAttempt*, std::shared_ptr<TaskWorker>> workers_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -203,21 +203,41 @@ absl::StatusOr<std::optional<TaskWorker::Task>> TaskWorker::ClaimTask(const Wait
   return task;
 }
 
-bool TaskWorker::StopClaims() {
+void TaskWorker::StopClaims() {
   const absl::MutexLock lock(&mutex_);
-  if (std::exchange(are_claims_stopped_, true)) return false;
+  are_claims_stopped_ = true;
   for (const Task& task : std::exchange(unclaimed_tasks_, {})) {
     SendFailure(task.id, RunFailure::kReturned);
   }
   SendFrame({FrameType::kDemand});
-  return true;
 }
 
-void TaskWorker::FinishHeldTasks(TimePoint deadline) {
+void TaskWorker::ResumeClaims() {
+  const absl::MutexLock lock(&mutex_);
+  are_claims_stopped_ = false;
+  SendFrame({FrameType::kDemand});
+  changed_.NotifyAll();
+}
+
+bool TaskWorker::WaitUntilIdle(TimePoint deadline) {
+  const absl::MutexLock lock(&mutex_);
+  return changed_.WaitUntil(mutex_, deadline, [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+    return held_tasks_.empty();
+  });
+}
+
+Duration TaskWorker::GetOldestTaskAge() {
+  const absl::MutexLock lock(&mutex_);
+  Duration age = 0s;
+  for (const auto& [task_id, task] : held_tasks_) {
+    age = std::max(age, Clock::now() - task.claim_time);
+  }
+  return age;
+}
+
+void TaskWorker::CloseStream() {
   constexpr Duration kReceiptTimeout = 500ms;
   const absl::MutexLock lock(&mutex_);
-  changed_.WaitUntil(mutex_, deadline,
-                     [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return held_tasks_.empty(); });
   if (stream_ != nullptr) stream_->FinishSending();
   changed_.WaitUntil(mutex_, Clock::now() + kReceiptTimeout,
                      [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return stream_ == nullptr; });

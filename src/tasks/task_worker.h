@@ -42,12 +42,15 @@ class TaskWorker : private TaskStream::Handler {
   // `child_id` names a task child, or is 0 for any other process of the clone.
   void ReportStall(pid_t child_id);
 
-  // Returns the unclaimed tasks to the queue, and lets the clone claim no more. Returns false after
-  // the first call.
-  bool StopClaims();
-  // Waits until the clone holds no task or `deadline` passes, and then briefly for the queue's
-  // receipt of its outputs.
-  void FinishHeldTasks(TimePoint deadline);
+  // Returns the unclaimed tasks to the queue, and lets the clone claim none until ResumeClaims.
+  void StopClaims();
+  void ResumeClaims();
+  // Returns whether the clone holds no task by `deadline`.
+  bool WaitUntilIdle(TimePoint deadline);
+  // Returns 0 if the clone holds no task.
+  Duration GetOldestTaskAge();
+  // Waits briefly for the queue's receipt of the outputs so far.
+  void CloseStream();
 
   // The calls of flockfork.h. ClaimTask returns nothing once the queue has ended.
   absl::StatusOr<std::optional<Task>> ClaimTask(const WaitLimit& limit, pid_t child_id);

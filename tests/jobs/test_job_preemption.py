@@ -1,8 +1,11 @@
 """Jobs that take hosts from a job whose tasks cannot finish."""
 
+import contextlib
 import os
 import re
 import signal
+import time
+from pathlib import Path
 
 import pytest
 from jobs.job_site import HOST_SETTINGS, open_job_site
@@ -10,23 +13,67 @@ from local_pool import wait_until
 from promises.resources import list_snapshots
 
 INDEX_BYTES = 16 << 20
+MIN_FROZEN_TASK_SECONDS = 5
+# No host has memory for two such clones, so neither is frozen for the other.
+EXCLUSIVE_OPTIONS = ("--cores=1", "--memory-mib=600")
 
 
 @pytest.fixture(scope="module")
 def site(create_module_pool):
-    settings = HOST_SETTINGS | {"restart_timeout_seconds": 2}
+    settings = HOST_SETTINGS | {"restart_timeout_seconds": 2, "memory_limit_mib": 1024}
     with open_job_site(create_module_pool(4, settings=settings)) as job_site:
         yield job_site
 
 
 def list_clone_hosts(site, fork_id):
     members = site.pool.read_json("inspect", fork_id)["members"]
-    return sorted(member["host"] for member in members if member["host"])
+    return sorted(row["host"] for row in members if row["host"] and not row.get("is_frozen"))
+
+
+def read_clone(site, fork_id):
+    return site.pool.read_json("inspect", fork_id)["members"][-1]
+
+
+def list_aligner_states(site):
+    """Returns the state letter of each process of the site's aligner, by PID."""
+    states = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (path / "cmdline").read_text().startswith(f"{site.aligner_path}\0"):
+                states[path.name] = (path / "stat").read_text().rpartition(") ")[2][0]
+    return states
+
+
+@contextlib.contextmanager
+def freeze_job(site, clone_hosts="host2"):
+    """Yields the fork ID and the host of a clone that an urgent job keeps frozen."""
+    sample, gate_path = site.create_gated_sample()
+    job_id = site.submit_job(sample, "--cores=1", f"--clone-hosts={clone_hosts}", "--host=host0")
+    fork_id = site.wait_until_running(sample)["fork_id"]
+
+    def has_long_task():
+        pids = wait_until(lambda: list_aligner_states(site), 120).keys()
+        time.sleep(MIN_FROZEN_TASK_SECONDS)
+        return pids & list_aligner_states(site).keys()
+
+    wait_until(has_long_task, 120)
+    host = read_clone(site, fork_id)["host"]
+    urgent_sample, urgent_gate_path = site.create_gated_sample()
+    options = ("--priority=high", "--cores=1", f"--clone-hosts={host}")
+    urgent_job_id = site.submit_job(urgent_sample, *options)
+    site.wait_until_running(urgent_sample)
+    assert read_clone(site, fork_id)["is_frozen"]
+    wait_until(lambda: "T" in list_aligner_states(site).values())
+    yield fork_id, host
+    for path in (urgent_gate_path, gate_path):
+        path.unlink()
+    site.assert_job_succeeds(urgent_job_id, urgent_sample)
+    site.assert_job_succeeds(job_id, sample)
 
 
 def start_attached_job(site, sample, clone_hosts, *arguments):
     """Returns the command and the fork ID of a job whose parent runs on host0."""
-    options = ("--cores=1", f"--clone-hosts={clone_hosts}", "--", site.aligner_path, "{}")
+    options = (*EXCLUSIVE_OPTIONS, f"--clone-hosts={clone_hosts}", "--", site.aligner_path, "{}")
     process = site.start_map("host0", sample, *options, *arguments)
     fork_id = site.wait_until_running(sample)["fork_id"]
     wait_until(lambda: list_clone_hosts(site, fork_id))
@@ -59,6 +106,27 @@ def test_higher_priority_suspends_the_only_clone_of_a_job(site, options):
     gate_path.unlink()
     site.assert_job_succeeds(job_id, sample)
     assert site.list_jobs(sample)[0]["fork_id"] == fork_id
+
+
+def test_long_task_is_frozen_and_continues(site):
+    with freeze_job(site) as (fork_id, _):
+        pass
+    assert read_clone(site, fork_id)["attempt"] == 1
+
+
+def test_drain_suspends_a_frozen_clone(site):
+    with freeze_job(site, "host2,host3") as (fork_id, host):
+        site.run_command("drain", host, "--no-wait")
+        wait_until(lambda: read_clone(site, fork_id)["attempt"] == 2, 120)
+        wait_until(lambda: "T" not in list_aligner_states(site).values())
+        site.run_command("drain", host, "--cancel")
+
+
+def test_lost_daemon_leaves_no_stopped_process(site):
+    with freeze_job(site) as (_, host):
+        site.pool.inject_fault(host, "kill")
+        wait_until(lambda: "T" not in list_aligner_states(site).values())
+        site.pool.inject_fault(host, "restart")
 
 
 def test_reader_of_a_pipe_releases_the_host_of_its_preempted_writer(site):
@@ -94,9 +162,10 @@ def test_suspended_job_ends_after_the_loss_of_its_snapshot(site):
     process, fork_id = start_attached_job(site, sample, "host2,host3", str(INDEX_BYTES))
     wait_until(lambda: read_sent_bytes(site) >= end_bytes)
     urgent_sample, urgent_gate_path = site.create_gated_sample()
-    job_id = site.submit_job(urgent_sample, "--priority=high", "--cores=1", "--clone-hosts=host2")
+    options = (*EXCLUSIVE_OPTIONS, "--priority=high", "--clone-hosts=host2")
+    job_id = site.submit_job(urgent_sample, *options)
     site.wait_until_running(urgent_sample)
-    assert list_clone_hosts(site, fork_id) == []
+    assert read_clone(site, fork_id)["host"] == ""
     assert any("have preempted its clones" in line for line in process.stderr)
     kill_snapshots(site)
     site.run_command("drain", "host2", "--no-wait")  # It has cached a part of the image.

@@ -37,7 +37,10 @@ def test_runs_of_drained_hosts_are_not_recomputed(create_pool, tmp_path):
             drained_hosts.append(host)
             successors = read_successors(pool, host)
             assert len(successors) == CLONE_COUNT + 1 - len(drained_hosts)
-            host = successors[0]
+            paths = list_job_files(pool)
+            names = {path.name for path in paths if host in path.parts}
+            holders = {path.parts[-5] for path in paths if path.name in names}
+            host = min(holders & {*successors})
 
     wait_for_exit(sort_with_fault_in_merge(pool, job, drain_host_and_its_successor))
     report = job.read_report()

@@ -23,6 +23,7 @@ bool ShouldKillAttempt(const ForkState& state, const CloneAttempt& attempt) {
 void AttemptSet::StartAttempt(std::shared_ptr<CloneAttempt> attempt,
                               std::shared_ptr<LocalMember> member, std::shared_ptr<void> owner) {
   attempt->AssignMember(std::move(member));
+  attempt->GetFreezer().AttachAllocation(allocation_);
   {
     // Before the release, so that the clone's first call finds its member.
     const absl::MutexLock lock(&mutex_);
@@ -46,8 +47,10 @@ void AttemptSet::RunAttempt(std::shared_ptr<CloneAttempt> attempt) {
     const absl::MutexLock lock(&mutex_);
     std::erase(attempts_, attempt);
   }
+  const auto remove_frozen_clone = attempt->GetFreezer().DetachAllocation();
   attempt.reset();
   allocation_.ForceUpdateUsage([&](ForkUsage& usage) {
+    remove_frozen_clone(usage);
     --usage.clone_count;
     usage.ended_clone_count -= ended_count;
   });

@@ -124,6 +124,7 @@ absl::StatusOr<std::shared_ptr<TaskProcess>> CloneAttempt::StartTaskProcess(int 
   FF_RETURN_IF_ERROR((*task_process)
                          ->GetProcess()
                          .ReleaseThreads(std::as_bytes(std::span(&reply, 1)), channel_fd));
+  (*task_process)->MarkReleased();
   return task_process;
 }
 

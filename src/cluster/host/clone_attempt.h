@@ -10,6 +10,7 @@
 #include "base/fd_wait.h"
 #include "cluster/cluster_context.h"
 #include "cluster/file_guard/temporary_names.h"
+#include "cluster/host/clone_freezer.h"
 #include "cluster/host/restored_process.h"
 #include "cluster/host/task_process.h"
 #include "cluster/member/local_member.h"
@@ -75,6 +76,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
                                                                 uint32_t file_flags);
   std::weak_ptr<CloneCgroup> GetCgroup() const { return cgroup_; }
   const TaskProcessSet& GetTaskProcesses() const { return task_processes_; }
+  CloneFreezer& GetFreezer() { return freezer_; }
   TemporaryNames& GetTemporaryNames() { return temporary_names_; }
 
   // Called after the exit, before it is recorded. `crash_reason` is empty unless the process has
@@ -117,6 +119,7 @@ class CloneAttempt : public std::enable_shared_from_this<CloneAttempt> {
   std::shared_ptr<const ForkImage> image_;
   std::shared_ptr<CloneCgroup> cgroup_;  // Null if clones have no limits.
   TaskProcessSet task_processes_;
+  CloneFreezer freezer_{task_processes_};
   TemporaryNames temporary_names_;
 
   mutable absl::Mutex mutex_;

@@ -12,9 +12,11 @@ namespace {
 Resources ComputeDemand(const ForkUsage& usage) {
   if (usage.has_snapshot) return ComputeSnapshotResources(usage.demand);
   if (usage.clone_count == 0 && !usage.IsStandby()) return {};
-  Resources demand =
-      ComputeForkResources(usage.demand, usage.clone_count - usage.ended_clone_count);
-  demand.memory_bytes = ComputeForkResources(usage.demand, usage.clone_count).memory_bytes;
+  const uint32_t stopped_count =
+      std::min(usage.ended_clone_count + usage.frozen_clone_count, usage.clone_count);
+  Resources demand = ComputeForkResources(usage.demand, usage.clone_count - stopped_count);
+  demand.memory_bytes = ComputeForkResources(usage.demand, usage.clone_count).memory_bytes +
+                        usage.frozen_unstated_bytes;
   return demand;
 }
 
@@ -23,6 +25,13 @@ Resources ComputeDemand(const ForkUsage& usage) {
 ForkUsage ForkAllocation::GetUsage() const {
   const absl::MutexLock lock(&mutex_);
   return usage_;
+}
+
+bool ForkAllocation::CanUpdateUsage(Mutation mutate) {
+  const absl::MutexLock operation_lock(&operation_mutex_);
+  ForkUsage usage = GetUsage();
+  mutate(usage);
+  return allocation_.CanResize(ComputeDemand(usage), usage.GetImageIdentity());
 }
 
 absl::Status ForkAllocation::TryUpdateUsage(Mutation mutate) {

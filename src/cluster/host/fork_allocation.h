@@ -17,9 +17,11 @@ struct ForkUsage {
   ImageIdentity GetImageIdentity() const { return {demand.parent_key, file_number}; }
 
   CloneDemand demand;
-  uint64_t file_number = 0;        // See ImageIdentity.
-  uint32_t clone_count = 0;        // Reserved, or released and not yet recorded as exited.
-  uint32_t ended_clone_count = 0;  // Those of which only the snapshots of nested forks remain.
+  uint64_t file_number = 0;            // See ImageIdentity.
+  uint32_t clone_count = 0;            // Reserved, or released and not yet recorded as exited.
+  uint32_t ended_clone_count = 0;      // Those of which only the snapshots of nested forks remain.
+  uint32_t frozen_clone_count = 0;     // Those that keep only their memory.
+  uint64_t frozen_unstated_bytes = 0;  // What those use beyond demand.memory_bytes.
   bool is_standby = false;
   bool has_snapshot = false;
 };
@@ -36,6 +38,8 @@ class ForkAllocation {
   // Does not wait for an update in progress.
   ForkUsage GetUsage() const;
 
+  // Whether the host has the capacity for TryUpdateUsage.
+  bool CanUpdateUsage(Mutation mutate);
   // The following can wait for image eviction. TryUpdateUsage changes nothing if the host is short.
   absl::Status TryUpdateUsage(Mutation mutate);
   void ForceUpdateUsage(Mutation mutate);

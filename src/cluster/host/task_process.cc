@@ -129,15 +129,30 @@ ProcessUsage TaskProcessSet::MeasureUsage() const {
   return usage;
 }
 
+std::vector<std::shared_ptr<TaskProcess>> TaskProcessSet::ShareProcesses() const {
+  std::vector<std::shared_ptr<TaskProcess>> processes;
+  const absl::MutexLock lock(&mutex_);
+  processes.reserve(processes_.size());
+  for (const auto& [key, reference] : processes_) {
+    if (auto process = reference.lock()) processes.push_back(std::move(process));
+  }
+  return processes;
+}
+
 std::vector<pid_t> TaskProcessSet::ListProcesses() const {
-  absl::ReleasableMutexLock lock(&mutex_);
-  const auto processes = processes_;
-  lock.Release();
   std::vector<pid_t> pids;
-  for (const auto& [key, reference] : processes) {
-    if (const auto process = reference.lock()) {
-      std::ranges::copy(process->GetProcess().ListProcesses(), std::back_inserter(pids));
-    }
+  for (const auto& process : ShareProcesses()) {
+    std::ranges::copy(process->GetProcess().ListProcesses(), std::back_inserter(pids));
+  }
+  return pids;
+}
+
+std::vector<pid_t> TaskProcessSet::ListReleasedProcesses() const {
+  std::vector<pid_t> pids;
+  for (const auto& process : ShareProcesses()) {
+    if (!process->IsReleased()) continue;
+    const std::vector<pid_t> tree = process->GetProcess().ListProcesses();
+    pids.insert(pids.end(), tree.begin() + 1, tree.end());
   }
   return pids;
 }

@@ -40,6 +40,9 @@ class TaskProcess {
   // Call it after WaitForOutcome. Returns null if the process has had no file guard.
   std::shared_ptr<const FileChanges> GetFileChanges();
 
+  void MarkReleased() { is_released_ = true; }
+  bool IsReleased() const { return is_released_; }
+
   // Call it once, after the process has been released.
   absl::Status WaitForOutcome();
 
@@ -54,6 +57,7 @@ class TaskProcess {
   std::vector<std::function<void()>> failure_cleanups_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const FileChanges> file_changes_ ABSL_GUARDED_BY(mutex_);
   std::atomic<uint32_t> file_flags_ = 0;
+  std::atomic<bool> is_released_ = false;
   // Last, because its threads use the members above until it is destroyed.
   const std::unique_ptr<RestoredProcess> process_;
 };
@@ -73,11 +77,15 @@ class TaskProcessSet {
   void KillProcesses();
   // Returns them with their descendants.
   std::vector<pid_t> ListProcesses() const;
+  // The same without their init processes, and without those whose restore is in progress.
+  std::vector<pid_t> ListReleasedProcesses() const;
   // Returns the CPU time of all processes so far. The memory is that of the current ones together,
   // or the peak of a single one if that was higher.
   ProcessUsage MeasureUsage() const;
 
  private:
+  std::vector<std::shared_ptr<TaskProcess>> ShareProcesses() const;
+
   mutable absl::Mutex mutex_;
   // A process leaves the map before it is destroyed, so no method here can wait for its end.
   std::map<TaskProcess*, std::weak_ptr<TaskProcess>> processes_ ABSL_GUARDED_BY(mutex_);

@@ -67,6 +67,7 @@ bool HasAttemptEnded(const MemberRecord& member, uint32_t attempt) {
 
 void EndAttempt(const proto::ForkRecord& fork, const AttemptOutcome& outcome, int64_t now_unix_us,
                 MemberRecord& member) {
+  member.clear_is_frozen();
   if (IsFinal(member)) {
     member.set_has_exited(true);
     return;

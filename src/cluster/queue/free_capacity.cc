@@ -22,8 +22,13 @@ void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) 
   candidates.resize(std::min(candidates.size(), max_count));
 }
 
-void RemoveClone(HostUsage& usage, const CloneDemand& demand) {
-  usage.RemoveResources(ComputeForkResources(demand, 1), {.parent_key = demand.parent_key});
+void RemoveClone(HostUsage& usage, const CloneDemand& demand, bool is_memory_kept) {
+  const Resources resources = ComputeForkResources(demand, 1);
+  if (!is_memory_kept) return usage.RemoveResources(resources, {.parent_key = demand.parent_key});
+  usage.RemoveResources({.clone_count = resources.clone_count,
+                         .core_count = resources.core_count,
+                         .stated_core_count = resources.stated_core_count},
+                        {});
 }
 
 }  // namespace
@@ -57,15 +62,16 @@ bool FreeCapacity::HasRoom(const std::string& host_name, const CloneDemand& dema
 }
 
 bool FreeCapacity::HasRoomWithout(const std::string& host_name,
-                                  std::span<const CloneDemand> ended_clones,
+                                  std::span<const CloneDemand> victims, bool is_memory_kept,
                                   const CloneDemand& demand) const {
   HostUsage usage = GetHostUsage(usage_, host_name);
-  for (const CloneDemand& clone : ended_clones) RemoveClone(usage, clone);
+  for (const CloneDemand& victim : victims) RemoveClone(usage, victim, is_memory_kept);
   return CanHoldClone(capacities_.at(host_name), usage, demand);
 }
 
-void FreeCapacity::RemoveEndingClone(const std::string& host_name, const CloneDemand& demand) {
-  RemoveClone(usage_[host_name], demand);
+void FreeCapacity::RemoveVictim(const std::string& host_name, const CloneDemand& demand,
+                                bool is_memory_kept) {
+  RemoveClone(usage_[host_name], demand, is_memory_kept);
   open_hosts_.erase(host_name);
 }
 

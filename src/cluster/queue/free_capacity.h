@@ -27,6 +27,9 @@ struct ForkOccupancy {
   bool is_preemptible = false;
   int priority = 0;
   int64_t created_unix_us = 0;
+  // A subset of host_names. A frozen clone counts in no share, but keeps its cores from all forks
+  // that could not preempt it.
+  std::vector<std::string> frozen_host_names;
 };
 
 using PoolOccupancy = std::map<std::string, ForkOccupancy>;  // By fork ID.
@@ -40,8 +43,9 @@ class FreeCapacity {
                HostPredicate is_hold_suspended);
 
   bool HasRoom(const std::string& host_name, const CloneDemand& demand) const;
-  bool HasRoomWithout(const std::string& host_name, std::span<const CloneDemand> ended_clones,
-                      const CloneDemand& demand) const;
+  // With `is_memory_kept`, the `victims` are frozen, and otherwise ended.
+  bool HasRoomWithout(const std::string& host_name, std::span<const CloneDemand> victims,
+                      bool is_memory_kept, const CloneDemand& demand) const;
   // Returns the usable hosts without room and without a clone of `fork`, in order of preference.
   std::vector<Candidate> RankFullHosts(const QueueRequest& request, const ForkOccupancy& fork,
                                        uint32_t elapsed_delay_count) const;
@@ -59,7 +63,7 @@ class FreeCapacity {
   void AddParent(const ForkOccupancy& fork);
   void AddClone(const std::string& host_name, const CloneDemand& demand);
   // Only HasRoomWithout counts the room of that clone. HasRoom is false for its host afterwards.
-  void RemoveEndingClone(const std::string& host_name, const CloneDemand& demand);
+  void RemoveVictim(const std::string& host_name, const CloneDemand& demand, bool is_memory_kept);
   // Once a round of restarts has found too few hosts with room, holds all usable ones.
   void HoldHostsForRestarts(const std::string& fork_id, const ForkOccupancy& fork);
   // Adds min_clone_count clones to the hosts that are closest to having room, so that smaller

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,14 +17,15 @@ struct Preemption {
   std::string host_name;
 };
 
-using PreemptionSet = std::set<Preemption>;
+using PreemptionPlan = std::map<Preemption, bool>;  // The value is whether the clone may freeze.
 // Lower is selected first.
 enum class VictimState : uint8_t {
+  kFrozen,
   kEnding,  // An earlier evaluation has selected it.
   kRunning,
   kUnresponsive,  // It has not ended in time: it is blocked in the kernel, or its host is cut off.
 };
-using VictimStates = std::map<Preemption, VictimState>;  // Omits kRunning.
+using VictimStates = std::map<Preemption, VictimState>;  // Omits kFrozen and kRunning.
 using UserCoreCounts = std::map<uint32_t, double>;       // By user ID.
 
 // A user's share counts this much more for a host that lacks the user's large image.
@@ -43,16 +44,25 @@ class PreemptionPlanner {
   // A cheap precondition of PlanClones.
   bool MayPreempt(const ForkOccupancy& fork) const;
   // Makes room for one clone of `fork` on each of `host_count` of `candidates`, and removes those.
-  // Updates the capacity and the core counts. Changes nothing if it returns false.
-  bool PlanClones(const ForkOccupancy& fork, const CloneDemand& demand, size_t host_count,
-                  std::vector<Candidate>& candidates);
+  // Updates the capacity and the core counts. Returns the hosts that have the room already, because
+  // their victims are frozen. Changes nothing if it returns nothing.
+  std::optional<std::vector<proto::HostReference>> PlanClones(const ForkOccupancy& fork,
+                                                              const QueueRequest& request,
+                                                              size_t host_count,
+                                                              std::vector<Candidate>& candidates);
 
-  const PreemptionSet& GetPreemptions() const { return preemptions_; }
+  const PreemptionPlan& GetPreemptions() const { return preemptions_; }
 
  private:
   using Victim = const PoolOccupancy::value_type*;
 
-  bool IsPreemptibleBy(const ForkOccupancy& victim, const ForkOccupancy& fork) const;
+  bool IsPreemptibleBy(const ForkOccupancy& victim, bool is_frozen,
+                       const ForkOccupancy& fork) const;
+  bool MayFreeze(const std::string& host_name, const std::vector<Victim>& victims,
+                 const QueueRequest& request) const;
+  // Returns whether the host has the room already.
+  bool ApplyPlan(const std::string& host_name, const std::vector<Victim>& victims,
+                 const QueueRequest& request);
   // Returns the clones that must end on the host, or none if that cannot make room.
   std::vector<Victim> SelectVictims(const std::string& host_name, const ForkOccupancy& fork,
                                     const CloneDemand& demand);
@@ -64,7 +74,7 @@ class PreemptionPlanner {
   UserCoreCounts& core_counts_;
   std::vector<Victim> preemptible_forks_;
   std::map<std::string, std::vector<Victim>> victims_by_host_;
-  PreemptionSet preemptions_;
+  PreemptionPlan preemptions_;
 };
 
 }  // namespace flockfork

@@ -91,7 +91,7 @@ absl::Status QueueEvaluator::ApplyUpdates() {
 
 void QueueEvaluator::SendPreemptions(TimePoint now) {
   std::erase_if(preemption_retry_times_, [now](const auto& entry) { return entry.second <= now; });
-  for (const Preemption& preemption : policy_.GetPreemptions()) {
+  for (const auto& [preemption, may_freeze] : policy_.GetPreemptions()) {
     if (!preemption_retry_times_.emplace(preemption, now + kPreemptionRetryInterval).second)
       continue;
     const auto record = std::ranges::lower_bound(
@@ -99,6 +99,7 @@ void QueueEvaluator::SendPreemptions(TimePoint now) {
         [](const proto::HostRecord& entry) { return entry.host().name(); });
     proto::PreemptCloneRequest request;
     request.set_fork_id(preemption.fork_id);
+    request.set_may_freeze(may_freeze);
     client_.StartCall(record->host(), &proto::ClonePreemption::Stub::AsyncPreemptClone, request,
                       now + kPreemptionCallTimeout, [](const auto&, const auto&) {});
   }

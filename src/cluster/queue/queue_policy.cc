@@ -49,7 +49,8 @@ class Evaluation {
     for (const auto& [fork_id, fork] : forks) {
       core_counts_[fork.owner_uid] +=
           CountCores(fork.placement.demand) *
-          static_cast<double>(fork.host_names.size() + fork.granted_host_names.size());
+          static_cast<double>(fork.host_names.size() - fork.frozen_host_names.size() +
+                              fork.granted_host_names.size());
       capacity_.HoldHostsForRestarts(fork_id, fork);
     }
   }
@@ -92,7 +93,7 @@ class Evaluation {
   }
 
   const HostHolds& GetHolds() const { return capacity_.GetHolds(); }
-  const PreemptionSet& GetPreemptions() const { return planner_.GetPreemptions(); }
+  const PreemptionPlan& GetPreemptions() const { return planner_.GetPreemptions(); }
 
  private:
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
@@ -164,11 +165,11 @@ class Evaluation {
       contender.full_candidates =
           capacity_.RankFullHosts(contender.request, contender.fork, contender.elapsed_delay_count);
     }
-    if (!planner_.PlanClones(contender.fork, contender.request.placement.demand, host_count,
-                             *contender.full_candidates)) {
-      return false;
-    }
-    contender.preempted_host_count += host_count;
+    const auto free_hosts = planner_.PlanClones(contender.fork, contender.request, host_count,
+                                                *contender.full_candidates);
+    if (!free_hosts) return false;
+    std::ranges::copy(*free_hosts, std::back_inserter(contender.granted_hosts));
+    contender.preempted_host_count += host_count - free_hosts->size();
     return true;
   }
 
@@ -313,17 +314,22 @@ VictimStates QueuePolicy::GetVictimStates(TimePoint now) const {
   return states;
 }
 
-void QueuePolicy::RecordPreemptions(const PreemptionSet& preemptions, const PoolOccupancy& forks,
+void QueuePolicy::RecordPreemptions(const PreemptionPlan& preemptions, const PoolOccupancy& forks,
                                     TimePoint now) {
   preemptions_ = preemptions;
-  std::erase_if(victim_deadlines_, [&](const auto& entry) {
-    const auto fork = forks.find(entry.first.fork_id);
-    return fork == forks.end() ||
-           std::ranges::count(fork->second.host_names, entry.first.host_name) == 0;
-  });
-  for (const Preemption& preemption : preemptions) {
+  for (const auto& [preemption, may_freeze] : preemptions) {
     victim_deadlines_.try_emplace(preemption, now + kVictimTimeout);
   }
+  std::erase_if(victim_deadlines_, [&](const auto& entry) {
+    const auto& [fork_id, host_name] = entry.first;
+    const auto fork = forks.find(fork_id);
+    if (fork == forks.end() || std::ranges::count(fork->second.host_names, host_name) == 0) {
+      return true;
+    }
+    const auto preemption = preemptions.find(entry.first);
+    return (preemption == preemptions.end() || preemption->second) &&
+           std::ranges::count(fork->second.frozen_host_names, host_name) > 0;
+  });
 }
 
 void QueuePolicy::UncountRefusedGrant(const QueueRequest& request) {

@@ -48,7 +48,7 @@ class QueuePolicy {
                                                 std::span<const WaitingRequest> requests,
                                                 TimePoint now);
   // Returns the clones for whose room the forks of the last GrantHosts wait.
-  const PreemptionSet& GetPreemptions() const { return preemptions_; }
+  const PreemptionPlan& GetPreemptions() const { return preemptions_; }
   // Returns when the same input can next have another result.
   TimePoint GetNextDelayEnd(TimePoint now) const;
 
@@ -75,14 +75,14 @@ class QueuePolicy {
   // A host that has refused its clone has bypassed no fork.
   void UncountRefusedGrant(const QueueRequest& request);
   VictimStates GetVictimStates(TimePoint now) const;
-  void RecordPreemptions(const PreemptionSet& preemptions, const PoolOccupancy& forks,
+  void RecordPreemptions(const PreemptionPlan& preemptions, const PoolOccupancy& forks,
                          TimePoint now);
 
   absl::flat_hash_map<std::string, CountedGrant> last_grants_;    // By fork ID.
   absl::flat_hash_map<std::string, BypassCounts> bypass_counts_;  // By fork ID.
   absl::flat_hash_map<std::string, ColdHostDelays> delays_;       // By fork ID.
   HoldTimer hold_timer_;
-  PreemptionSet preemptions_;
+  PreemptionPlan preemptions_;
   std::map<Preemption, TimePoint> victim_deadlines_;  // Of the victims that have not ended yet.
   // By fork ID. Until then, a new fork waits for all the hosts that it preempts.
   absl::flat_hash_map<std::string, TimePoint> start_deadlines_;

@@ -61,7 +61,7 @@ class SimulatedPool {
            policy.GrantHosts(hosts, forks, waiting, TimePoint(step * 1s))) {
         StartClones(std::string(waiting[index].request->fork_id), grant);
       }
-      for (const Preemption& preemption : policy.GetPreemptions()) SuspendClone(preemption);
+      for (const auto& [preemption, may_freeze] : policy.GetPreemptions()) SuspendClone(preemption);
       std::erase_if(forks, [this](const auto& entry) {
         const auto& [fork_id, fork] = entry;
         clone_steps[fork.owner_uid] += std::ssize(fork.host_names);
@@ -170,6 +170,38 @@ TEST(QueuePolicyTest, VictimThatDoesNotEndIsReplacedByAnother) {
     pool.RunSteps(6);
     EXPECT_THAT(pool.forks[high_id].host_names, testing::SizeIs(1));
   }
+}
+
+TEST(QueuePolicyTest, CloneMayFreezeOnlyIfItsHostHasMemoryForBothForks) {
+  for (const uint64_t memory_gib : {3, 5}) {
+    for (const uint32_t failed_start_count : {0, 2}) {
+      SimulatedPool pool(1);
+      const std::string low_id = pool.SubmitJob(MakeMapJob(1, 1));
+      pool.RunSteps(1);
+      QueueRequest& request = pool.requests[pool.SubmitJob(MakeMapJob(1, 1, /*priority=*/1))];
+      request.failed_start_count = failed_start_count;
+      request.placement.demand.memory_bytes = memory_gib << 30;
+      pool.forks[low_id].placement.demand.memory_bytes = memory_gib << 30;
+      pool.forks[low_id].frozen_host_names = {"0"};
+      const std::vector<WaitingRequest> requests = {{&request}};
+      const bool may_freeze = memory_gib == 3 && failed_start_count == 0;
+      EXPECT_EQ(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint(1s)).size(),
+                may_freeze ? 1 : 0);
+      EXPECT_THAT(pool.policy.GetPreemptions(),
+                  testing::ElementsAre(testing::Pair(Preemption{low_id, "0"}, may_freeze)));
+    }
+  }
+}
+
+TEST(QueuePolicyTest, FrozenCloneKeepsItsHostFromForksThatCouldNotPreemptIt) {
+  SimulatedPool pool(1);
+  const std::string frozen_id = pool.SubmitJob(MakeMapJob(1, 1));
+  pool.RunSteps(1);
+  pool.forks[frozen_id].frozen_host_names = {"0"};
+  for (const uint32_t uid : {1, 2}) pool.SubmitJob(MakeMapJob(uid, 1));
+  pool.RunSteps(5);
+  EXPECT_EQ(pool.start_count, 1);
+  EXPECT_EQ(pool.suspension_count, 0);
 }
 
 TEST(QueuePolicyTest, PreemptingJobsNeitherStarveNorPreemptAFixedSizeFork) {

@@ -40,6 +40,7 @@ ForkOccupancy DescribeOccupancy(const ForkState& state) {
     if (clone.has_exited() || IsServingNestedFork(clone) || IsSuspended(record, clone)) continue;
     if (clone.has_host()) {
       fork.host_names.push_back(clone.host().name());
+      if (clone.is_frozen()) fork.frozen_host_names.push_back(clone.host().name());
     } else if (clone.state() == proto::MemberRecord::RUNNING && state.has_coordinator) {
       ++fork.restart_count;
     }

@@ -31,6 +31,13 @@ absl::Status Admission::Allocation::Resize(const Resources& demand, const ImageI
   return absl::OkStatus();
 }
 
+bool Admission::Allocation::CanResize(const Resources& demand, const ImageIdentity& image) const {
+  const absl::MutexLock lock(&admission_.mutex_);
+  return CheckCapacity(admission_.capacity_, admission_.usage_.GetTotal(),
+                       ComputeUsageAfterResize(demand, image).GetTotal())
+      .ok();
+}
+
 void Admission::Allocation::ForceResize(const Resources& demand, const ImageIdentity& image) {
   const absl::MutexLock lock(&admission_.mutex_);
   ApplyDemand(demand, image);

@@ -32,6 +32,9 @@ class Admission {
     // ResourceExhausted with the name of the resource and changes nothing.
     absl::Status Resize(const Resources& demand, const ImageIdentity& image = {});
 
+    // Whether `demand` fits beside the other allocations.
+    bool CanResize(const Resources& demand, const ImageIdentity& image) const;
+
     // Like Resize, for resources that are in use already and so cannot be refused.
     void ForceResize(const Resources& demand, const ImageIdentity& image = {});
 

@@ -20,7 +20,7 @@ constexpr Duration kMaxReasonInterval = 64s;
 
 bool HasLostAllHosts(const proto::ForkDetails& fork) {
   const auto is_placed = [](const proto::MemberRecord& clone) {
-    return clone.has_host() && !clone.has_exited();
+    return clone.has_host() && !clone.has_exited() && !clone.is_frozen();
   };
   return fork.state() == proto::ForkSummary::RUNNING &&
          fork.record().task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME &&
@@ -29,7 +29,10 @@ bool HasLostAllHosts(const proto::ForkDetails& fork) {
 
 std::string DescribeWait(const proto::ForkDetails& fork) {
   if (!HasLostAllHosts(fork)) return "";
-  return std::ranges::any_of(fork.members(), &proto::MemberRecord::is_suspended)
+  const auto is_preempted = [](const proto::MemberRecord& clone) {
+    return clone.is_frozen() || (clone.is_suspended() && !clone.has_host());
+  };
+  return std::ranges::any_of(fork.members(), is_preempted)
              ? "waiting for hosts, because other forks or a drain have preempted its clones"
              : "waiting for hosts to replace the lost ones";
 }
