@@ -32,7 +32,12 @@ class Transfer:
 
 
 def run_tcp_transfer(
-    pool: BenchmarkPool, topology: str, clone_count: int, size_bytes: int, min_clone_count: int = 0
+    pool: BenchmarkPool,
+    topology: str,
+    clone_count: int,
+    size_bytes: int,
+    min_clone_count: int = 0,
+    uses_fresh_memory: bool = False,
 ) -> JsonObject:
     """Returns the report of bench/guests/transfer_guest.cc."""
     options = {
@@ -40,6 +45,7 @@ def run_tcp_transfer(
         "clones": clone_count,
         "min_clones": min_clone_count,
         "size_bytes": size_bytes,
+        "fresh_memory": uses_fresh_memory,
         "port": TRANSFER_PORT,
         "addresses": pool.get_ready_addresses(),
     }

@@ -2,7 +2,7 @@
 //
 // A fork only starts the program on every host; the data is generated afterwards. The argument is a
 // JSON object with "topology", "clones", "min_clones", "size_bytes", "port", and the hosts'
-// "addresses".
+// "addresses". With "fresh_memory", the time includes the allocation of the received pages.
 //   parallel-tcp  the parent sends size_bytes to each clone
 //   tcp-chain     size_bytes flow through the members in ID order, pipelined
 //   all-to-all    each member receives size_bytes, in equal parts from all others
@@ -41,9 +41,13 @@ class TransferMember {
     ConnectPeers();
     const bool is_source = member_id_ == 0 || is_all_to_all_;
     const PageSpan source = is_source ? AllocateStream(pattern_) : PageSpan();
-    // Filled beforehand, so that page faults do not slow the transfer.
+    // Otherwise filled beforehand, so that page faults do not slow the transfer.
+    const bool uses_fresh_memory = options_["fresh_memory"];
     std::vector<PageSpan> destinations(inbound_.size());
-    for (PageSpan& destination : destinations) destination = AllocateStream(PagePattern(0));
+    for (PageSpan& destination : destinations) {
+      destination =
+          uses_fresh_memory ? AllocatePages(stream_page_count_) : AllocateStream(PagePattern(0));
+    }
 
     CheckCall(ff_wait_barrier(cluster_, /*timeout_ms=*/-1));
     const double seconds = MeasureSeconds([&] {

@@ -13,9 +13,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from baselines import run_tcp_transfer  # noqa: E402
 from benchmark_pool import (  # noqa: E402
     BenchmarkError,
     BenchmarkPool,
@@ -42,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add_flag("--up-flag", action="append", default=[], help="for flockfork local up")
     add_flag("--existing-pool", action="store_true", help="use this machine's pool, which is cold")
     add_flag("--expected-sha256", help="of the output; by default that of a plain run")
+    add_flag("--floor-mb", type=int, help="also time all-to-all TCP of this size to each host")
     binary_directory = Path(__file__).resolve().parents[2] / "build" / "bin"
     add_flag("--binary-directories", type=Path, nargs="+", default=[binary_directory])
     return parser.parse_args()
@@ -49,6 +52,12 @@ def parse_arguments() -> argparse.Namespace:
 
 def make_command(index_path: Path, reads_argument: str) -> list[str]:
     return ["minimap2", "-t", "4", "-x", "sr", str(index_path.resolve()), reads_argument]
+
+
+def summarize_hosts(host_seconds: Iterable[float]) -> list[float]:
+    """Returns when the first host, half, 90% and all of the hosts had finished."""
+    seconds = sorted(host_seconds)
+    return [seconds[round(share * (len(seconds) - 1))] for share in (0, 0.5, 0.9, 1)]
 
 
 def measure_job(options: argparse.Namespace, pool: BenchmarkPool) -> JsonObject:
@@ -61,9 +70,13 @@ def measure_job(options: argparse.Namespace, pool: BenchmarkPool) -> JsonObject:
         pool.run_command("map", *flags, "--allow-split-dependence")
         if hashlib.sha256(output_path.read_bytes()).hexdigest() != options.expected_sha256:
             raise BenchmarkError("the job's output differs from that of a plain run")
-        elapsed_seconds = json.loads(report_path.read_text())["elapsed_seconds"]
+        report = json.loads(report_path.read_text())
+    tasks = sorted(report["slices"], key=lambda task: -task["commit_seconds"])
+    first_output_seconds = {task["host"]: task["commit_seconds"] for task in tasks}
     counters = pool.read_counters() - earlier_counters
-    return {name: elapsed_seconds[name] for name in REPORTED_EVENTS} | {
+    return {name: report["elapsed_seconds"][name] for name in REPORTED_EVENTS} | {
+        "host_count": len(first_output_seconds),
+        "first_output": summarize_hosts(first_output_seconds.values()),
         "sent_mb": counters["sent_bytes"] // 10**6,
         "sent_page_mb": counters["sent_pages"] * 4096 // 10**6,
     }
@@ -87,6 +100,14 @@ def measure_parent(
             pool.run_command("remove-parent", PARENT_NAME)
 
 
+def measure_floor(options: argparse.Namespace, pool: BenchmarkPool) -> list[float]:
+    size_bytes = options.floor_mb * 10**6
+    report = run_tcp_transfer(
+        pool, "all-to-all", options.clones, size_bytes, uses_fresh_memory=True
+    )
+    return summarize_hosts(clone["seconds"] for clone in report["clones"])
+
+
 def open_pool(
     options: argparse.Namespace, binary_directory: Path
 ) -> contextlib.AbstractContextManager[BenchmarkPool]:
@@ -106,6 +127,8 @@ def main() -> None:
             for kind in options.parents:
                 with open_pool(options, directory.resolve()) as pool:
                     figures = measure_parent(options, pool, is_detached=kind == "detached")
+                    if options.floor_mb is not None:
+                        figures["floor"] = measure_floor(options, pool)
                 case = {"binary_directory": str(directory), "parent": kind}
                 print(json.dumps(case | round_floats(figures)), flush=True)
 

@@ -7,7 +7,7 @@ flockfork_add_library(chunk_codec
 
 flockfork_add_library(results
   SOURCES
-    clone_log.cc data_directory.cc disk_monitor.cc encoding_pipeline.cc free_space.cc
+    chunk_pipeline.cc clone_log.cc data_directory.cc disk_monitor.cc free_space.cc
     replica_client.cc replica_combination.cc
     replica_file.cc replica_format.cc replica_placement.cc replica_server.cc result_removal.cc
     result_service.cc result_upload.cc unlisted_results.cc

@@ -43,8 +43,8 @@ class ReplicaRead {
 
     FF_ASSIGN_OR_RETURN(const SharedChunkHashes hashes, LoadChunkHashes(*reader, offset));
     while (offset < end) {
-      FF_ASSIGN_OR_RETURN(const DecodedChunk chunk, ReadChunk(*reader, offset / kChunkBytes));
-      if (ComputeChunkHash(chunk.bytes) != (*hashes)[offset / kChunkBytes]) {
+      FF_ASSIGN_OR_RETURN(const HashedChunk chunk, ReadChunk(*reader, offset / kChunkBytes));
+      if (chunk.hash != (*hashes)[offset / kChunkBytes]) {
         return ReportDamage(absl::DataLossError(absl::StrCat("wrong hash at offset ", offset)));
       }
       auto bytes = chunk.bytes.subspan(offset % kChunkBytes);
@@ -57,17 +57,12 @@ class ReplicaRead {
   }
 
  private:
-  struct DecodedChunk {
-    EncodedChunk encoded;
-    std::span<const std::byte> bytes;
-  };
-
-  absl::StatusOr<DecodedChunk> ReadChunk(ReplicaReader& reader, uint64_t chunk_index) {
+  absl::StatusOr<HashedChunk> ReadChunk(ReplicaReader& reader, uint64_t chunk_index) {
     const absl::StatusOr<EncodedChunk> chunk = reader.ReadChunk(chunk_index);
     if (!chunk.ok()) return ReportDamage(chunk.status());
-    const auto bytes = decoder_.Decode(*chunk);
-    if (!bytes.ok()) return ReportDamage(bytes.status());
-    return DecodedChunk{*chunk, *bytes};
+    absl::StatusOr<HashedChunk> hashed_chunk = HashChunk(*chunk, decoder_);
+    if (!hashed_chunk.ok()) return ReportDamage(hashed_chunk.status());
+    return hashed_chunk;
   }
 
   absl::StatusOr<SharedChunkHashes> LoadChunkHashes(ReplicaReader& reader, uint64_t offset) {
@@ -87,7 +82,7 @@ class ReplicaRead {
     ResultHasher hasher(record_.digest_kind());
     while (hasher.GetSize() < record_.size_bytes()) {
       FF_ASSIGN_OR_RETURN(const auto chunk, ReadChunk(reader, hasher.GetSize() / kChunkBytes));
-      hasher.AppendChunk(chunk.bytes);
+      hasher.AppendChunk(chunk);
       FF_RETURN_IF_ERROR(consume_({}));
     }
     if (hasher.MakeRecord().digest() != record_.digest()) {
@@ -167,19 +162,20 @@ ReplicaWriter::ReplicaWriter(const DataDirectory& directory, proto::CloneKey key
     : directory_(&directory), key_(std::move(key)), file_(std::move(file)), hasher_(digest_kind) {}
 
 absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk) {
-  FF_ASSIGN_OR_RETURN(const auto bytes, decoder_.Decode(chunk));
-  return AppendChunk(chunk, bytes);
+  FF_ASSIGN_OR_RETURN(const HashedChunk hashed_chunk, HashChunk(chunk, decoder_));
+  return AppendHashedChunk(hashed_chunk);
 }
 
-absl::Status ReplicaWriter::AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) {
+absl::Status ReplicaWriter::AppendHashedChunk(const HashedChunk& chunk) {
+  std::span<const std::byte> bytes = chunk.bytes;
   if (bytes.empty() || bytes.size() > kChunkBytes || hasher_.GetSize() % kChunkBytes != 0) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "cannot append %d bytes to a replica of %d bytes", bytes.size(), hasher_.GetSize()));
   }
-  hasher_.AppendChunk(bytes);
+  hasher_.AppendChunk(chunk);
   // Only its smaller size marks a chunk as compressed in the file.
-  if (chunk.data.size() < bytes.size()) {
-    bytes = chunk.data;
+  if (chunk.encoded.data.size() < bytes.size()) {
+    bytes = chunk.encoded.data;
     format_version_ = ReplicaHeader::kCompressedVersion;
   }
   const std::vector<uint64_t> checksums = ComputeChecksums(chunk_end_offsets_.size(), bytes);

@@ -41,8 +41,7 @@ class ReplicaWriter {
   // `chunk` must decode to kChunkBytes, or to at least one byte if it is the last. Returns
   // ResourceExhausted if it would leave less than min_free_disk_mib.
   absl::Status AppendChunk(EncodedChunk chunk);
-  // For a caller that has the decoded `bytes` of `chunk` already.
-  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes);
+  absl::Status AppendHashedChunk(const HashedChunk& chunk);
   std::string ComputeDigest() const { return hasher_.MakeRecord().digest(); }
   // Returns the size and the digest once the file and its name are durable.
   absl::StatusOr<proto::ResultRecord> CommitReplica();

@@ -64,13 +64,18 @@ ChunkHash ComputeChunkHash(std::span<const std::byte> bytes) {
   return hash;
 }
 
-void ResultHasher::AppendChunk(std::span<const std::byte> bytes) {
+absl::StatusOr<HashedChunk> HashChunk(EncodedChunk chunk, ChunkDecoder& decoder) {
+  FF_ASSIGN_OR_RETURN(const auto bytes, decoder.Decode(chunk));
+  return HashedChunk{chunk, bytes, ComputeChunkHash(bytes)};
+}
+
+void ResultHasher::AppendChunk(const HashedChunk& chunk) {
   if (kind_ == proto::ResultRecord::BLOCK_CHECKSUMS) {
-    std::ranges::copy(ComputeChecksums(chunk_hashes_.size(), bytes),
+    std::ranges::copy(ComputeChecksums(chunk_hashes_.size(), chunk.bytes),
                       std::back_inserter(checksums_));
   }
-  chunk_hashes_.push_back(ComputeChunkHash(bytes));
-  size_bytes_ += bytes.size();
+  chunk_hashes_.push_back(chunk.hash);
+  size_bytes_ += chunk.bytes.size();
 }
 
 proto::ResultRecord ResultHasher::MakeRecord() const {

@@ -46,13 +46,23 @@ absl::Status WriteBlocks(int fd, uint64_t file_offset, std::span<const std::byte
 
 ChunkHash ComputeChunkHash(std::span<const std::byte> bytes);
 
+// One chunk in both forms.
+struct HashedChunk {
+  EncodedChunk encoded;
+  std::span<const std::byte> bytes;
+  ChunkHash hash{};
+};
+
+// The result is valid as long as that of `decoder`.
+absl::StatusOr<HashedChunk> HashChunk(EncodedChunk chunk, ChunkDecoder& decoder);
+
 // Computes the digest of a result. It covers the decoded bytes, and so does not depend on the
 // compressor.
 class ResultHasher {
  public:
   explicit ResultHasher(proto::ResultRecord::DigestKind kind) : kind_(kind) {}
 
-  void AppendChunk(std::span<const std::byte> bytes);
+  void AppendChunk(const HashedChunk& chunk);
   uint64_t GetSize() const { return size_bytes_; }
   const std::vector<ChunkHash>& GetChunkHashes() const { return chunk_hashes_; }
   // Returns the size, the digest and its kind.

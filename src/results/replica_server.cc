@@ -4,6 +4,7 @@
 
 #include "base/file_io.h"
 #include "results/chunk_message.h"
+#include "results/chunk_pipeline.h"
 #include "results/clone_log.h"
 #include "results/replica_file.h"
 #include "rpc/status.h"
@@ -39,11 +40,13 @@ absl::Status ReceiveReplica(const DataDirectory& directory, const proto::ResultR
   FF_ASSIGN_OR_RETURN(auto writer,
                       ReplicaWriter::Create(directory, request.key(), request.digest_kind()));
   FF_RETURN_IF_ERROR(SendResponse(stream, acceptance));
+  ChunkPipeline pipeline([&](const HashedChunk& chunk) { return writer.AppendHashedChunk(chunk); });
   while (true) {
     FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
     if (!request.has_chunk()) break;
-    FF_RETURN_IF_ERROR(writer.AppendChunk(ViewChunk(request.chunk())));
+    FF_RETURN_IF_ERROR(pipeline.SubmitEncodedChunk(ViewChunk(request.chunk())));
   }
+  FF_RETURN_IF_ERROR(pipeline.FlushChunks());
   FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.CommitReplica());
   return SendResponse(stream, record);
 }

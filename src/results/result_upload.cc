@@ -5,9 +5,10 @@
 
 #include <system_error>
 
+#include "base/parallel.h"
 #include "base/sleep.h"
 #include "results/chunk_message.h"
-#include "results/encoding_pipeline.h"
+#include "results/chunk_pipeline.h"
 #include "results/replica_file.h"
 #include "rpc/timed_stream.h"
 #include "store/image_catalog.h"
@@ -21,8 +22,7 @@ class ResultUpload::Destination {
   virtual ~Destination() = default;
 
   const std::string& GetHostName() const { return host_name_; }
-  // `bytes` is the decoded form of `chunk`.
-  virtual absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) = 0;
+  virtual absl::Status AppendChunk(const HashedChunk& chunk) = 0;
   // Two steps, so that both hosts fsync at the same time.
   virtual absl::Status StartCommit() = 0;
   virtual absl::StatusOr<proto::ResultRecord> FinishCommit() = 0;
@@ -42,8 +42,8 @@ class LocalDestination : public ResultUpload::Destination {
   LocalDestination(std::string host_name, ReplicaWriter writer)
       : Destination(std::move(host_name)), writer_(std::move(writer)) {}
 
-  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> bytes) override {
-    return writer_.AppendChunk(chunk, bytes);
+  absl::Status AppendChunk(const HashedChunk& chunk) override {
+    return writer_.AppendHashedChunk(chunk);
   }
   absl::Status StartCommit() override { return absl::OkStatus(); }
   absl::StatusOr<proto::ResultRecord> FinishCommit() override { return writer_.CommitReplica(); }
@@ -69,8 +69,8 @@ class RemoteDestination : public ResultUpload::Destination {
     return CheckResponder(response, GetHostName());
   }
 
-  absl::Status AppendChunk(EncodedChunk chunk, std::span<const std::byte> /*bytes*/) override {
-    CopyChunk(chunk, *request_.mutable_chunk());
+  absl::Status AppendChunk(const HashedChunk& chunk) override {
+    CopyChunk(chunk.encoded, *request_.mutable_chunk());
     return stream_.Write(request_, kReplicaProgressTimeout);
   }
 
@@ -165,15 +165,17 @@ absl::StatusOr<proto::ResultRecord> ResultUpload::ReplaceLostReplicas(proto::Res
 }
 
 absl::Status ResultUpload::StreamInput(const ResultReader& read) {
-  EncodingPipeline pipeline([this](EncodedChunk chunk, std::span<const std::byte> bytes) {
+  ChunkPipeline pipeline([this](const HashedChunk& chunk) {
+    // The disk and the link each take about as long as the parallel stages before them.
     return ApplyToDestinations(
-        [&](Destination& destination) { return destination.AppendChunk(chunk, bytes); });
+        [&](Destination& destination) { return destination.AppendChunk(chunk); },
+        /*thread_count=*/chunk.bytes.size() == kChunkBytes ? kReplicaCount : 1);
   });
   for (bool is_first_chunk = true;; is_first_chunk = false) {
     FF_ASSIGN_OR_RETURN(const auto bytes, FillBuffer(read, pipeline.GetBuffer()));
     // Hosts are chosen late, because the first chunk can take as long as the clone runs.
     if (is_first_chunk) OpenDestinations();
-    FF_RETURN_IF_ERROR(pipeline.SubmitChunk(bytes.size()));
+    FF_RETURN_IF_ERROR(pipeline.SubmitBuffer(bytes.size()));
     if (bytes.size() < kChunkBytes) return pipeline.FlushChunks();
   }
 }
@@ -217,12 +219,16 @@ void ResultUpload::OpenRemoteDestinations(CandidateScope scope) {
 }
 
 absl::Status ResultUpload::ApplyToDestinations(
-    const std::function<absl::Status(Destination&)>& step) {
-  std::erase_if(destinations_, [&](const std::unique_ptr<Destination>& destination) {
-    const absl::Status status = step(*destination);
-    if (!status.ok()) RecordFailure(destination->GetHostName(), status);
-    return !status.ok();
-  });
+    const std::function<absl::Status(Destination&)>& step, size_t thread_count) {
+  std::vector<absl::Status> statuses(destinations_.size());
+  RunInParallel(statuses.size(), thread_count,
+                [&](size_t index) { statuses[index] = step(*destinations_[index]); });
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].ok()) continue;
+    RecordFailure(destinations_[index]->GetHostName(), statuses[index]);
+    destinations_[index].reset();
+  }
+  std::erase(destinations_, nullptr);
   if (stop_token_.stop_requested()) return absl::CancelledError("the commit was canceled");
   if (!destinations_.empty()) return absl::OkStatus();
   return AddContext(last_failure_, "no host can store the " + GetContentName(result_.key()));

@@ -42,7 +42,8 @@ class ResultUpload {
   void OpenLocalDestination();
   void OpenRemoteDestinations(CandidateScope scope);
   // Applies `step` to each destination and drops those that fail. Fails if none remains.
-  absl::Status ApplyToDestinations(const std::function<absl::Status(Destination&)>& step);
+  absl::Status ApplyToDestinations(const std::function<absl::Status(Destination&)>& step,
+                                   size_t thread_count = 1);
   absl::Status CommitDestinations();
   absl::Status AddMissingReplica();
   void RecordFailure(const std::string& host_name, const absl::Status& status);

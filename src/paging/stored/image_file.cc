@@ -4,6 +4,13 @@
 #include "base/status.h"
 
 namespace flockfork {
+namespace {
+
+constexpr uint64_t kBlocksPerChunk = std::tuple_size_v<ImageFileChunk>;
+// Compression takes about four times as long as the read and the digests.
+constexpr size_t kMaxPendingChunkCount = 3;
+
+}  // namespace
 
 ImageFileEncoder::ImageFileEncoder(const proto::ImageFileHeader& header,
                                    std::shared_ptr<PageSource> pages)
@@ -18,33 +25,57 @@ absl::StatusOr<size_t> ImageFileEncoder::ReadBytes(std::span<std::byte> destinat
   size_t total_bytes = 0;
   while (total_bytes < destination.size()) {
     if (unread_bytes_.empty()) {
-      if (next_block_index_ == geometry_.GetBlockCount()) break;
-      FF_RETURN_IF_ERROR(EncodeNextBlock());
+      StartNextChunks();
+      if (pending_chunks_.empty()) break;
+      PendingChunk chunk = std::move(pending_chunks_.front());
+      pending_chunks_.pop_front();
+      FF_ASSIGN_OR_RETURN(unread_bytes_, chunk.bytes.get());
+      current_chunk_ = std::move(chunk.blocks);
     }
     const size_t size_bytes = std::min(unread_bytes_.size(), destination.size() - total_bytes);
-    std::ranges::copy(unread_bytes_.first(size_bytes), destination.subspan(total_bytes).begin());
+    std::copy_n(unread_bytes_.data(), size_bytes, &destination[total_bytes]);
     unread_bytes_ = unread_bytes_.subspan(size_bytes);
     total_bytes += size_bytes;
   }
   return total_bytes;
 }
 
-absl::Status ImageFileEncoder::EncodeNextBlock() {
+void ImageFileEncoder::StartNextChunks() {
+  for (; pending_chunks_.size() < kMaxPendingChunkCount &&
+         next_block_index_ < geometry_.GetBlockCount();
+       next_block_index_ += kBlocksPerChunk) {
+    if (current_chunk_ == nullptr) current_chunk_ = std::make_unique<ImageFileChunk>();
+    PendingChunk& chunk = pending_chunks_.emplace_back();
+    chunk.blocks = std::move(current_chunk_);
+    chunk.bytes = std::async(std::launch::async, &ImageFileEncoder::EncodeChunk, this,
+                             next_block_index_, std::ref(*chunk.blocks));
+  }
+}
+
+absl::StatusOr<std::span<const std::byte>> ImageFileEncoder::EncodeChunk(
+    uint64_t first_block_index, ImageFileChunk& chunk) const {
+  const uint64_t count = std::min(kBlocksPerChunk, geometry_.GetBlockCount() - first_block_index);
+  for (uint64_t index = 0; index < count; ++index) {
+    FF_RETURN_IF_ERROR(EncodeBlock(first_block_index + index, chunk[index]));
+  }
+  return std::as_bytes(std::span(chunk).first(count));
+}
+
+absl::Status ImageFileEncoder::EncodeBlock(uint64_t block_index, ImageFileBlock& block) const {
   absl::Status status;
   uint64_t slot_count = 0;
-  geometry_.VisitBlockRuns(next_block_index_, [&](PageRange pages, PageRange slots) {
+  geometry_.VisitBlockRuns(block_index, [&](PageRange pages, PageRange slots) {
     if (status.ok()) {
-      status = pages_->ReadPages(pages.first_page, block_->GetSlots().Slice(slots).bytes);
+      status = pages_->ReadPages(pages.first_page, block.GetSlots().Slice(slots).bytes);
     }
     slot_count = slots.GetEnd();
   });
   FF_RETURN_IF_ERROR(status);
-  std::ranges::fill(std::span(block_->pages).subspan(slot_count * kPageSize), std::byte{0});
-  block_->digests = {};
-  ComputePageDigests(block_->GetSlots().Slice({0, slot_count}).bytes,
-                     std::span(block_->digests).first(slot_count));
-  block_->seal = geometry_.ComputeSeal(next_block_index_++, *block_);
-  unread_bytes_ = std::as_bytes(std::span(block_.get(), 1));
+  std::ranges::fill(std::span(block.pages).subspan(slot_count * kPageSize), std::byte{0});
+  block.digests = {};
+  ComputePageDigests(block.GetSlots().Slice({0, slot_count}).bytes,
+                     std::span(block.digests).first(slot_count));
+  block.seal = geometry_.ComputeSeal(block_index, block);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,8 @@
 // Writes and reads complete image files: a header, and every data page with its digest.
 #pragma once
 
+#include <deque>
+#include <future>
 #include <memory>
 
 #include "base/unique_fd.h"
@@ -10,7 +12,7 @@
 namespace flockfork {
 
 // Yields the bytes of an image file in order. It holds a user's memory, so only root may be able to
-// read the file that receives them.
+// read the file that receives them. Reads and hashes the next chunks on other threads.
 class ImageFileEncoder {
  public:
   ImageFileEncoder(const proto::ImageFileHeader& header, std::shared_ptr<PageSource> pages);
@@ -20,14 +22,24 @@ class ImageFileEncoder {
   absl::StatusOr<size_t> ReadBytes(std::span<std::byte> destination);
 
  private:
-  absl::Status EncodeNextBlock();
+  struct PendingChunk {
+    std::unique_ptr<ImageFileChunk> blocks;
+    // Last, so that its destructor waits for the thread first.
+    std::future<absl::StatusOr<std::span<const std::byte>>> bytes;
+  };
+
+  void StartNextChunks();
+  absl::StatusOr<std::span<const std::byte>> EncodeChunk(uint64_t first_block_index,
+                                                         ImageFileChunk& chunk) const;
+  absl::Status EncodeBlock(uint64_t block_index, ImageFileBlock& block) const;
 
   const std::shared_ptr<PageSource> pages_;
   EncodedHeader header_;
   const ImageFileGeometry geometry_;
-  const std::unique_ptr<ImageFileBlock> block_ = std::make_unique<ImageFileBlock>();
   uint64_t next_block_index_ = 0;
   std::span<const std::byte> unread_bytes_;
+  std::unique_ptr<ImageFileChunk> current_chunk_;  // Holds `unread_bytes_` after the header.
+  std::deque<PendingChunk> pending_chunks_;
 };
 
 // Thread-safe. ImageFilePages reads pages through it.
