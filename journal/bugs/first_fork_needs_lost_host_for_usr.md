@@ -6,7 +6,7 @@ Found by a tester (a model) of the core. It is open, and dates from the comparis
 
 **Cause.** A daemon walks `/usr` only once a clone needs the digest. A clone waits for that for a quarter of the fork's timeout, and its plan is then final.
 
-**Options, none built.**
+**Options.** The first was built later for its speed, in a machine's only daemon (`../replica-pages.md`).
 
 | Option | Objection |
 |---|---|

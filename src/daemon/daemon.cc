@@ -29,6 +29,7 @@
 #include "daemon/parent_recovery.h"
 #include "daemon/slurm_enforcement.h"
 #include "etcd_member/etcd_quota.h"
+#include "files/system_files.h"
 #include "images/image_repair.h"
 #include "images/image_service.h"
 #include "images/parent_service.h"
@@ -53,6 +54,13 @@ void PreallocateDescriptorTable(rlim_t max_fd_count) {
   constexpr rlim_t kFdCount = 8192;
   const UniqueFd last_fd(
       fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kFdCount, max_fd_count) - 1));
+}
+
+// Only the clones of another machine's parent need the digest of /usr. The daemons that share a
+// machine, such as those of a local pool, have runtime directories of their own.
+bool MayHaveOtherMachines(const DaemonConfig& config) {
+  return config.runtime_directory == kDefaultRuntimeDirectory &&
+         !config.etcd_endpoints.front().starts_with("127.");
 }
 
 // Blocks the signals that end the daemon, in every future thread, and returns them.
@@ -270,6 +278,8 @@ absl::Status RunDaemon(const DaemonConfig& config) {
     spdlog::info("host={} is ready at {}:{}", config.host_name, config.address,
                  config.control_port);
     NotifyServiceReady();
+    // The first fork would otherwise wait seconds for this walk.
+    if (MayHaveOtherMachines(config)) SystemFiles::GetInstance().WaitForDigest(Clock::now());
     int signal_number = 0;
     sigwait(&stop_signals, &signal_number);
     spdlog::info("host={} stops on signal {}", config.host_name, signal_number);

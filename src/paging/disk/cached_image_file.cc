@@ -126,12 +126,21 @@ absl::StatusOr<uint64_t> CachedImageFile::WriteBlock(uint64_t block_index, const
       if (!is_written) image.VisitPages(run, copy_pages);
     });
   });
-  for (const auto& [pages, slots] : new_runs) {
-    FF_RETURN_IF_ERROR(WriteFullyAt(fd.Get(), offset + (1 + slots.first_page) * kPageSize,
-                                    block->GetSlots().Slice(slots).bytes));
-  }
   block->seal = geometry_.ComputeSeal(block_index, *block);
-  FF_RETURN_IF_ERROR(WriteFullyAt(fd.Get(), offset, digest_page));
+  uint64_t new_count = 0;
+  for (const auto& [pages, slots] : new_runs) new_count += slots.page_count;
+  if (new_count == ImageFileBlock::kSlotCount) {
+    // The page cache's new memory would cost more CPU time than the disk does.
+    fcntl(fd.Get(), F_SETFL, O_DIRECT);
+    FF_RETURN_IF_ERROR(WriteFullyAt(fd.Get(), offset, std::as_bytes(std::span(block.get(), 1))));
+    fcntl(fd.Get(), F_SETFL, 0);
+  } else {
+    for (const auto& [pages, slots] : new_runs) {
+      FF_RETURN_IF_ERROR(WriteFullyAt(fd.Get(), offset + (1 + slots.first_page) * kPageSize,
+                                      block->GetSlots().Slice(slots).bytes));
+    }
+    FF_RETURN_IF_ERROR(WriteFullyAt(fd.Get(), offset, digest_page));
+  }
   uint64_t page_count = 0;
   for (const auto& [pages, slots] : new_runs) {
     page_count += pages_.Insert(pages);

@@ -14,6 +14,10 @@ constexpr uint64_t kMaxUnflushedBytes = uint64_t{256} << 20;
 constexpr uint64_t kMaxStepPageCount = (uint64_t{32} << 20) / kPageSize;
 constexpr Duration kFlushDelay = 500ms;
 constexpr Duration kSpaceCheckInterval = 2s;
+// A transfer lasts while it delivers 8 MiB/s, and is large from 256 MiB on.
+constexpr Duration kTransferCheckInterval = 500ms;
+constexpr uint64_t kMinIntervalPageCount = (uint64_t{4} << 20) / kPageSize;
+constexpr uint64_t kMinLargeTransferPageCount = (uint64_t{256} << 20) / kPageSize;
 
 }  // namespace
 
@@ -120,12 +124,25 @@ uint64_t DiskCache::ReadAvailableBytes() const {
                                                        : options_.read_available_disk_bytes();
 }
 
+// Pages arrive in random order, so early writes are small and repeat each block's digests. They
+// also take the CPU time that limits the transfer. See journal/replica-pages.md.
+bool DiskCache::IsInLargeTransfer() {
+  if (const TimePoint now = Clock::now(); now >= next_transfer_check_time_) {
+    next_transfer_check_time_ = now + kTransferCheckInterval;
+    const uint64_t page_count = arrived_page_count_.exchange(0);
+    transfer_page_count_ =
+        page_count >= kMinIntervalPageCount ? transfer_page_count_ + page_count : 0;
+  }
+  return transfer_page_count_ >= kMinLargeTransferPageCount;
+}
+
 TimePoint DiskCache::RunStep() {
   // Results and job files take precedence. MakeRoom stops at twice this margin.
   while (GetUsedBytes() > options_.disk_cache_limit_bytes ||
          GetUsedBytes() / 2 > ReadAvailableBytes()) {
     RemoveFile(GetOldestFile());
   }
+  if (IsInLargeTransfer()) return next_transfer_check_time_;
   std::vector<Entry> entries;
   {
     const absl::MutexLock lock(&mutex_);

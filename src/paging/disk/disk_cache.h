@@ -20,8 +20,11 @@ class DiskCache {
   // Returns the file that gets the pages of `image`, or null unless the image may be on a disk.
   std::shared_ptr<CachedImageFile> OpenFile(const GenerationConfig& config,
                                             const std::shared_ptr<const HostImage>& image);
-  // Reports that such an image has new pages.
-  void RequestWrite() { thread_.RequestStep(); }
+  // Reports that such an image has new pages, of which `memory_page_count` are not of served files.
+  void RequestWrite(uint64_t memory_page_count) {
+    arrived_page_count_ += memory_page_count;
+    thread_.RequestStep();
+  }
 
   void RemoveImage(const std::string& image_id);
   std::vector<ResidentImage> ListImages() const;
@@ -40,6 +43,8 @@ class DiskCache {
 
   // These run on `thread_`.
   TimePoint RunStep();
+  // Whether so many pages are arriving that writes would slow their transfer.
+  bool IsInLargeTransfer();
   // Returns the number of pages that it has written.
   uint64_t WriteNewPages(const Entry& entry);
   // Deletes older files until `file` may grow by a block. Returns false if that is not enough.
@@ -49,8 +54,11 @@ class DiskCache {
   PagingCounters& counters_;
   mutable absl::Mutex mutex_;
   std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // The most recently used first.
+  std::atomic<uint64_t> arrived_page_count_ = 0;      // Since the last check of the transfer.
 
   // Only `thread_` uses these.
+  uint64_t transfer_page_count_ = 0;
+  TimePoint next_transfer_check_time_;
   std::vector<std::shared_ptr<CachedImageFile>> unflushed_files_;
   uint64_t unflushed_bytes_ = 0;
   TimePoint last_write_time_;

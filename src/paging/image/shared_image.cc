@@ -144,7 +144,7 @@ void SharedImage::PublishPages(PageRange range) {
     for (Listener* listener : listeners_) listener->DeliverPages(range);
   }
   if (disk_file_ != nullptr && disk_file_->GetPages().Count(range) < range.page_count) {
-    context_.disk_cache.RequestWrite();
+    context_.disk_cache.RequestWrite(image_->GetIndex().CountMemoryPages(range));
   }
 }
 
