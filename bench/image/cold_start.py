@@ -71,7 +71,7 @@ def measure_job(options: argparse.Namespace, pool: BenchmarkPool) -> JsonObject:
         if hashlib.sha256(output_path.read_bytes()).hexdigest() != options.expected_sha256:
             raise BenchmarkError("the job's output differs from that of a plain run")
         report = json.loads(report_path.read_text())
-    tasks = sorted(report["slices"], key=lambda task: -task["commit_seconds"])
+    tasks = sorted(report["slices"], key=lambda task: -float(task["commit_seconds"]))
     first_output_seconds = {task["host"]: task["commit_seconds"] for task in tasks}
     counters = pool.read_counters() - earlier_counters
     return {name: report["elapsed_seconds"][name] for name in REPORTED_EVENTS} | {

@@ -41,10 +41,16 @@ absl::Status ReceiveReplica(const DataDirectory& directory, const proto::ResultR
                       ReplicaWriter::Create(directory, request.key(), request.digest_kind()));
   FF_RETURN_IF_ERROR(SendResponse(stream, acceptance));
   ChunkPipeline pipeline([&](const HashedChunk& chunk) { return writer.AppendHashedChunk(chunk); });
-  while (true) {
+  // The receipt of a chunk takes about as long as its write, so the two overlap.
+  proto::Chunk chunk;
+  std::future<absl::Status> submission;
+  for (bool is_first_chunk = true;; is_first_chunk = false) {
     FF_RETURN_IF_ERROR(ReceiveRequest(stream, request));
+    if (submission.valid()) FF_RETURN_IF_ERROR(submission.get());
     if (!request.has_chunk()) break;
-    FF_RETURN_IF_ERROR(pipeline.SubmitEncodedChunk(ViewChunk(request.chunk())));
+    chunk.Swap(request.mutable_chunk());
+    submission = std::async(is_first_chunk ? std::launch::deferred : std::launch::async,
+                            [&] { return pipeline.SubmitEncodedChunk(ViewChunk(chunk)); });
   }
   FF_RETURN_IF_ERROR(pipeline.FlushChunks());
   FF_ASSIGN_OR_RETURN(const proto::ResultRecord record, writer.CommitReplica());
