@@ -30,3 +30,16 @@ The other four are aimed at cores that idle behind a slow storage or a repeated 
 They stay because the genome's 1.40 F was measured with them.
 
 The storage still sends the input three times, where a trace and a task would need two. A task starts at the checkpoint before its first record, and small tasks share checkpoints; we did not measure how much of the rest that explains.
+
+## The output side
+
+The same method, at a load average of 57 to 118: 2 million reads from a plain file to a marked CRAM file, on two clones. The mock did not sleep, and wrote the bases at arbitrary positions. All 12 outputs had one MD5 sum.
+
+| Change | Seconds |
+|---|---|
+| None | 9.2, 8.9, 8.4 |
+| A sorted job runs 500 million bases for each clone, not 100 million | 8.9, 7.8, 8.5 |
+| Cores + 2 merges on a host, here 10 instead of 8 | 9.4, 8.3, 8.7 |
+| The encoder's heap on huge pages | 8.8, 7.9, 8.6 |
+
+No difference exceeds the spread of its runs. Eight merges on each of two clones already fill eight shared cores, and the input is only 1.5 times the old limit, so the first two changes could hardly gain here.
