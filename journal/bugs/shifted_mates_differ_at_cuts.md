@@ -14,6 +14,7 @@ minimap2 interleaves the files and pairs adjacent records of one name. A cut sep
 
 Each task compares the names of all its pairs before the program starts, and fails the job on evidence that the files are out of step: a name in another pair of the other file, or
 equal names beside unequal ones. The second rule finds a swap across a cut.
+A last character that all names of an input share, as in `.1` and `.2`, is omitted, since it hid every shift of such files.
 
 ## Rejected
 

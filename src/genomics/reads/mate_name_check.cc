@@ -31,9 +31,13 @@ bool DiffersOnlyByMarker(std::string_view first, std::string_view second) {
   return (first.size() == 1 || !HasDigit(first)) && (second.size() == 1 || !HasDigit(second));
 }
 
-// Consecutive read numbers differ in one digit too, but the marker of a first mate is 1.
+// Consecutive read numbers differ in one digit too, but the marker of a first mate is 1. With the
+// second mates in the first input, as for STARsolo, the marker must follow a separator.
 bool DiffersOnlyByMateMarker(std::string_view first, std::string_view second) {
+  const bool has_second_marker =
+      first.ends_with(".2") || first.ends_with("_2") || first.ends_with("_R2");
   RemoveCommonParts(first, second);
+  if (has_second_marker && first == "2" && second == "1") return true;
   return first == "1" ? second.size() == 1 : !HasDigit(first) && !HasDigit(second);
 }
 
@@ -48,6 +52,14 @@ std::vector<std::string_view> ListTemplateNames(std::string_view text) {
     }
   }
   return names;
+}
+
+// Returns the last character of all `names`, or NUL if they have none in common.
+char FindCommonLastCharacter(const std::vector<std::string_view>& names) {
+  if (names.size() < 2 || names[0].empty()) return '\0';
+  const char character = names[0].back();
+  const auto has_character = [=](std::string_view name) { return name.ends_with(character); };
+  return std::ranges::all_of(names, has_character) ? character : '\0';
 }
 
 }  // namespace
@@ -65,17 +77,26 @@ absl::Status CheckMatesAreInStep(std::string_view first_text, std::string_view s
   const std::vector<std::string_view> first_names = ListTemplateNames(first_text);
   const std::vector<std::string_view> second_names = ListTemplateNames(second_text);
   const size_t pair_count = std::min(first_names.size(), second_names.size());
+  // The comparison omits a marker that ends all names of each input, as in ".1" and ".2".
+  const bool has_markers = FindCommonLastCharacter(first_names) != '\0' &&
+                           FindCommonLastCharacter(second_names) != '\0' &&
+                           first_names[0].back() != second_names[0].back();
+  const auto remove_marker = [has_markers](std::string_view name) {
+    return name.substr(0, name.size() - (has_markers ? 1 : 0));
+  };
   std::vector<size_t> unequal_indexes;
   std::unordered_set<std::string_view> unequal_second_names;
   for (size_t index = 0; index < pair_count; ++index) {
-    if (first_names[index] == second_names[index]) continue;
+    if (remove_marker(first_names[index]) == remove_marker(second_names[index])) continue;
     unequal_indexes.push_back(index);
-    unequal_second_names.insert(second_names[index]);
+    unequal_second_names.insert(remove_marker(second_names[index]));
   }
   const bool has_equal_pair = unequal_indexes.size() < pair_count;
   for (const size_t index : unequal_indexes) {
-    if (unequal_second_names.contains(first_names[index]) ||
-        (has_equal_pair && !DiffersOnlyByMateMarker(first_names[index], second_names[index]))) {
+    const std::string_view first_name = remove_marker(first_names[index]);
+    const std::string_view second_name = remove_marker(second_names[index]);
+    if (unequal_second_names.contains(first_name) ||
+        (has_equal_pair && !DiffersOnlyByMateMarker(first_name, second_name))) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the mate files are out of step: the read %s would be the mate of %s; give both files "
           "the same reads in the same order, as with `seqkit pair`",
