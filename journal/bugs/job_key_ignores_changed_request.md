@@ -20,6 +20,9 @@ The log of loaded files, which attached parents had, now also runs for `serve --
 holds the result. For a program of the job's own, a repetition reads the status of the recorded paths. Those that a relative argument
 leads to are relative, so that the same command in another directory is compared with that directory's files.
 
+A parent that is stored again can load more files. That is a difference if an argument is a prefix of the file's path, as for bwa's `PREFIX.alt`,
+unless the first run has written it, as it does a cache. So the record also has those written paths, without versions.
+
 ## Rejected
 
 - One digest of the whole request cannot name the difference, or omit a deleted input.

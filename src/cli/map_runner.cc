@@ -16,6 +16,7 @@
 #include "map/detached/submission.h"
 #include "map/executable_file.h"
 #include "map/job/direct_access.h"
+#include "map/job/file_format.h"
 #include "map/job/job_paths.h"
 #include "map/job/job_report.h"
 #include "map/parent/suspended_program.h"
@@ -166,6 +167,13 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> CreateDetachedParent(const MapArgu
   return parent;
 }
 
+// Returns whether --output-format selects the format that the output has without it.
+bool HasRedundantFormat(MapOptions options) {
+  const std::optional<FileFormat> given_format = std::exchange(options.output_format, std::nullopt);
+  const FileFormat format = SelectFileFormat(options);
+  return given_format == (format == FileFormat::kBgzf ? FileFormat::kText : format);
+}
+
 // Clears `needs_record` if the pool may have accepted the job despite an error.
 absl::StatusOr<int> SubmitDetachedJob(MapArguments& arguments, const HostLocation& host,
                                       const proto::JobSummary& summary, bool& needs_record) {
@@ -176,6 +184,10 @@ absl::StatusOr<int> SubmitDetachedJob(MapArguments& arguments, const HostLocatio
   submission.parent_name = arguments.parent_name;
   submission.command_identity = DescribeMapProgram(arguments.program);
   submission.option_settings = ListOptionSettings(arguments.parser_options);
+  if (HasRedundantFormat(arguments.options)) {
+    std::erase_if(submission.option_settings,
+                  [](const auto& setting) { return setting.name() == "--output-format"; });
+  }
   absl::StatusOr<std::string> job_id = FindJobByKey(submission, arguments.job_key);
   if (!job_id.ok()) arguments.options.report_path.clear();  // It can be the earlier job's.
   FF_RETURN_IF_ERROR(job_id.status());

@@ -23,6 +23,7 @@ class KeyedJob:
         self.directory = self.sample.input_path.parent
         self.aligner_path = self.directory / "aligner"
         shutil.copy(site.aligner_path, self.aligner_path)
+        self.omitted_options = []
 
     def create_script_command(self):
         for name, text in (("start", SCRIPT), ("settings", "a\n"), ("table", "a\n")):
@@ -33,6 +34,7 @@ class KeyedJob:
 
     def submit_job(self, *options):
         arguments = ["--detach", f"--job-key={self.directory}", *self.sample.format_options()]
+        arguments = [argument for argument in arguments if argument not in self.omitted_options]
         return self.site.run_command("map", "--clones=1", *arguments, *options, check=False)
 
     def run_first_job(self, *options):
@@ -83,7 +85,8 @@ def test_options_of_finished_alignments_are_compared(site):
     reference_path.write_text(">chr1\nACGT\n")
     options = ["--parent=aligner", "--mark-duplicates", f"--reference={reference_path}"]
     job.run_first_job(*options)
-    job.assert_same_request(*options, "--optical-distance=100")
+    job.assert_same_request(*options, "--optical-distance=100", "--output-format=bam")
+    job.assert_difference("--output-format was not given", *options, "--output-format=sam")
     job.assert_difference("--mark-duplicates was given and is not given", *options[::2])
     job.assert_touch_is_a_difference(reference_path, *options)
     for name in ("--optical-distance", "--duplicate-metrics", "--flagstat"):
@@ -140,3 +143,32 @@ def test_parent_is_compared_by_its_program_and_files(site):
     site.run_command("remove-parent", "first")
     job.assert_same_request("--parent=first")
     job.assert_difference("--parent was 'first' and is 'missing'", "--parent=missing")
+
+
+def test_option_that_only_prevents_a_failure_can_be_added(site):
+    options = ["--parent=aligner", "--allow-split-dependence", "--tag-conflict=input"]
+    job = KeyedJob(site)
+    job.omitted_options = ["--allow-split-dependence"]
+    job.run_first_job(options[0], "--assume-independent")
+    job.assert_same_request(*options)
+    job = KeyedJob(site)
+    job.omitted_options = ["--allow-split-dependence"]
+    job.run_first_job(*options)
+    job.assert_difference("--allow-split-dependence was given", *options[::2])
+    job.assert_difference("--tag-conflict was 'input'", *options[:2], "--tag-conflict=program")
+
+
+def test_added_index_file_is_a_difference_unless_the_program_has_written_it(site):
+    job = KeyedJob(site)
+    script = """[ -e "$3.alt" ] && read -r line <"$3.alt"
+        if [ -e "$3.fai" ]; then read -r line <"$3.fai"; else echo >"$3.fai"; fi
+        exec "$1" "$2\""""
+    command = ["sh", "-c", script, "sh", job.aligner_path, "{}", job.directory / "index"]
+    serve_arguments = ["serve", "indexed", "--detach", "--replace", "--", *command]
+    site.run_command(*serve_arguments)
+    job.run_first_job("--parent=indexed")
+    site.run_command(*serve_arguments)
+    job.assert_same_request("--parent=indexed")
+    (job.directory / "index.alt").write_text("a\n")
+    site.run_command(*serve_arguments)
+    job.assert_difference("index.alt was not loaded and is", "--parent=indexed")

@@ -80,7 +80,7 @@ absl::Status AddCurrentProgram(const DetachedSubmission& submission,
   if (!submission.parent_name.has_value()) {
     *request.mutable_program() = submission.command_identity;
     for (proto::VersionedFile file : earlier_program.loaded_files()) {
-      *file.mutable_version() = ReadContentVersion(file.path());
+      if (file.has_version()) *file.mutable_version() = ReadContentVersion(file.path());
       *request.mutable_program()->add_loaded_files() = std::move(file);
     }
     return absl::OkStatus();

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <map>
 
+#include "map/resident/captured_files.h"
+#include "protocol/map/file_log_format.h"
+
 namespace flockfork {
 namespace {
 
@@ -41,6 +44,9 @@ void CompareVersions(const std::string& subject, const proto::ContentVersion& ea
   }
 }
 
+// A path that the program has written is recorded without a version.
+bool IsWrittenFile(const proto::VersionedFile& file) { return !file.has_version(); }
+
 void CompareFiles(const std::string& kind, const MessageList<proto::VersionedFile>& earlier,
                   const MessageList<proto::VersionedFile>& current, Differences& differences) {
   std::string earlier_path;
@@ -49,7 +55,7 @@ void CompareFiles(const std::string& kind, const MessageList<proto::VersionedFil
     if (files.first != nullptr && files.second != nullptr) {
       CompareVersions(absl::StrCat("the ", kind, " file ", path), files.first->version(),
                       files.second->version(), differences);
-    } else {
+    } else if (!IsWrittenFile(files.first != nullptr ? *files.first : *files.second)) {
       (files.first != nullptr ? earlier_path : current_path) = path;
     }
   }
@@ -57,6 +63,27 @@ void CompareFiles(const std::string& kind, const MessageList<proto::VersionedFil
   if (!earlier_path.empty() && !current_path.empty()) {
     differences.push_back(
         absl::StrFormat("a %s file was %s and is %s", kind, earlier_path, current_path));
+  }
+}
+
+// Lists the additional files whose paths start with an argument, such as bwa's PREFIX.alt, except
+// the caches that the earlier program has written.
+void ListAddedFiles(const proto::ProgramIdentity& earlier, const proto::ProgramIdentity& current,
+                    Differences& differences) {
+  const std::set<std::string> words = ListCommandWords({current.command()});
+  for (const proto::VersionedFile& file : current.loaded_files()) {
+    const std::string& path = file.path();
+    const auto is_prefix = [&](const std::string& word) {
+      return path.starts_with(SimplifyPath(word));
+    };
+    const auto includes_file = [&](const proto::VersionedFile& earlier_file) {
+      return path == earlier_file.path() ||
+             (IsWrittenFile(earlier_file) && path.starts_with(earlier_file.path() + "/"));
+    };
+    if (!IsWrittenFile(file) && std::ranges::any_of(words, is_prefix) &&
+        std::ranges::none_of(earlier.loaded_files(), includes_file)) {
+      differences.push_back(absl::StrFormat("the file %s was not loaded and is now", path));
+    }
   }
 }
 
@@ -68,6 +95,11 @@ std::string FormatSetting(const proto::OptionSetting* setting) {
 void CompareOptions(const MessageList<proto::OptionSetting>& earlier,
                     const MessageList<proto::OptionSetting>& current, Differences& differences) {
   for (const auto& [name, settings] : JoinByKey(earlier, current, &proto::OptionSetting::name)) {
+    // Without these options, a job has the same output or fails, which releases its key.
+    if (settings.first == nullptr &&
+        (name == "--allow-split-dependence" || name == "--tag-conflict")) {
+      continue;
+    }
     const std::string earlier_text = FormatSetting(settings.first);
     const std::string current_text = FormatSetting(settings.second);
     if (earlier_text != current_text) {
@@ -94,6 +126,7 @@ void ComparePrograms(const proto::ProgramIdentity& earlier, const proto::Program
     CompareVersions("the program " + current.executable().path(), earlier.executable().version(),
                     current.executable().version(), differences);
     CompareFiles("loaded", earlier.loaded_files(), current.loaded_files(), differences);
+    if (differences.empty()) ListAddedFiles(earlier, current, differences);
     CompareOptions(earlier.options(), current.options(), differences);
   }
 }

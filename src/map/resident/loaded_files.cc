@@ -77,6 +77,7 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
     // An earlier step of a script can have had a container of its own.
     const bool is_reachable = !is_in_container || entry.root_mount_id == parent_mount_id;
     if (entry.access == FileAccess::kChange) {
+      written_paths_.insert(path);
       later_changes.AddChange(entry, path);
       // The program has created this output, and so has loaded nothing from it.
       if (entry.version == FileVersion() && detached_files.AffectsPath(path))
@@ -85,6 +86,7 @@ absl::Status LoadedFiles::FinishLog(pid_t parent_pid) {
       ++unwritten_stream_counts[{entry.device, entry.version.inode}];
     } else if (entry.access == FileAccess::kStreamOpen) {
       if (--unwritten_stream_counts[{entry.device, entry.version.inode}] < 0) {
+        written_paths_.insert(path);
         later_changes.AddChange(entry, path);
       }
     } else if (entry.access == FileAccess::kDetachment) {

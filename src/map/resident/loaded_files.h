@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,9 +42,10 @@ class LoadedFiles {
   // the same packages and exact copies of the others.
   std::string DescribeFiles() const;
 
-  // These two are valid after FinishLog. The list omits the files that the program has written.
+  // These three are valid after FinishLog. The list omits the files that the program has written.
   std::vector<ReadFile> ListReadFiles() const;
   bool IsWrittenByProgram(const std::string& path) const { return is_written_(path); }
+  const std::set<std::string>& GetWrittenPaths() const { return written_paths_; }
 
  private:
   struct LoadedFile {
@@ -63,6 +65,7 @@ class LoadedFiles {
   pid_t parent_pid_ = 0;
   UniqueFd log_fd_;
   std::function<bool(const std::string&)> is_written_;
+  std::set<std::string> written_paths_;
   std::map<std::string, LoadedFile> files_;
   FileChecksums checksums_;  // By the keys of files_.
   std::map<std::string, WriteAheadLog> write_ahead_logs_;

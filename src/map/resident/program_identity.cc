@@ -102,19 +102,24 @@ void AddLoadedFiles(const std::vector<std::string>& command,
   std::error_code error;
   const fs::path working_directory = fs::current_path(error);
   const std::set<std::string> words = ListCommandWords(command);
-  std::map<std::string, RankedFile> files;
-  for (const LoadedFiles::ReadFile& file : loaded_files.ListReadFiles()) {
-    std::string path = SimplifyPath(file.path);
+  // Returns the path to record, if a word is a prefix of `path`.
+  const auto find_named_path = [&](const std::string& path) -> std::optional<std::string> {
     const auto word = std::ranges::find_if(words, [&](const std::string& text) {
       return path.starts_with(SimplifyPath(working_directory / text));
     });
-    if (word == words.end() && IsInstallationFile(path)) continue;
+    if (word == words.end()) return std::nullopt;
     // In another working directory, the same command loads another file.
-    if (word != words.end() && !word->starts_with('/')) {
-      path = fs::path(path).lexically_relative(working_directory);
-    }
+    return word->starts_with('/') ? path
+                                  : fs::path(path).lexically_relative(working_directory).native();
+  };
+  std::map<std::string, RankedFile> files;
+  for (const LoadedFiles::ReadFile& file : loaded_files.ListReadFiles()) {
+    const std::string absolute_path = SimplifyPath(file.path);
+    const std::optional<std::string> named_path = find_named_path(absolute_path);
+    if (!named_path.has_value() && IsInstallationFile(absolute_path)) continue;
+    const std::string path = named_path.value_or(absolute_path);
     files[file.is_in_container ? "container:" + path : path] = {
-        word != words.end(), file.modification_time_ns,
+        named_path.has_value(), file.modification_time_ns,
         MakeContentVersion(file.size_bytes, file.modification_time_ns)};
   }
 
@@ -144,6 +149,14 @@ void AddLoadedFiles(const std::vector<std::string>& command,
     file.set_path(path);
     *file.mutable_version() = ranked_file.version;
     list_bytes += file.ByteSizeLong();
+  }
+
+  // A later run can load these as its caches. They have no version.
+  for (size_t list_bytes = 0; const std::string& written_path : loaded_files.GetWrittenPaths()) {
+    const std::optional<std::string> path = find_named_path(SimplifyPath(written_path));
+    if (!path.has_value() || !fs::exists(written_path, error)) continue;
+    if ((list_bytes += path->size()) > kMaxFileListBytes) break;
+    identity.add_loaded_files()->set_path(*path);
   }
 }
 
