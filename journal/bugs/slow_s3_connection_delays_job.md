@@ -8,4 +8,4 @@ Found by a tester (a model), area `storage`.
 
 **Fix.** A connection far below the server's usual rate is replaced, within a budget. Ranged reads resume. See [the design](../http-client.md).
 
-**Test.** `SlowDownloadIsRepeatedOrLeftToTheCaller`, `SlowUploadIsRepeated`, `ServerThatIsSlowOnAllConnectionsSucceeds`, `BrokenReplyIsResumedAtItsEnd`.
+**Test.** `SlowDownloadIsRepeatedOrLeftToTheCaller`, `SlowUploadIsRepeatedRegardlessOfTheRetryTimeout`, `ServerThatIsSlowOnAllConnectionsSucceeds`, `BrokenReplyIsResumedAtItsEnd`.

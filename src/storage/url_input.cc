@@ -341,6 +341,10 @@ class UrlStream final : public InputStream {
     request.is_from_wrong_server = [this](const HttpResponse& reply) {
       return HasContent(reply) && HasOtherVersion(reply);
     };
+    // Generated content can have other bytes on a new connection, which would fail the job.
+    if (description_.location.etag().empty() && description_.location.last_modified().empty()) {
+      request.timeouts.rate_window = Duration::max();
+    }
     std::optional<uint64_t> unconfirmed_bytes;
     for (int attempt = 0; attempt < kMaxDownloadCount; ++attempt) {
       FF_ASSIGN_OR_RETURN(const HttpResponse response, SendGetRequest(request, access));

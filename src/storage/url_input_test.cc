@@ -180,6 +180,20 @@ TEST(UrlInputTest, UndelimitedContentCanHaveTheTimeOfEachRequest) {
   EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())), absl::StrCat(2, kContent));
 }
 
+TEST(UrlInputTest, SlowStreamWithoutAVersionKeepsItsConnection) {
+  const std::string chunk(5000, 'x');
+  constexpr size_t kChunkCount = 60;  // At 50 kB/s, two rate windows.
+  int request_count = 0;
+  const TestServer server([&](int fd, const std::string& /*request*/) {
+    TestServer::SendText(fd, absl::StrFormat("HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%d",
+                                             1 + kChunkCount * chunk.size(), ++request_count));
+    for (size_t index = 0; index < kChunkCount && TestServer::SendText(fd, chunk); ++index) {
+      std::this_thread::sleep_for(100ms);
+    }
+  });
+  EXPECT_EQ(GetValue(DownloadUrl(server.GetUrl())).size(), 1 + kChunkCount * chunk.size());
+}
+
 TEST(UrlInputTest, StreamOfAnotherVersionFails) {
   int request_count = 0;
   const TestServer server([&](const std::string&) {

@@ -74,6 +74,24 @@ def test_job_key_compares_the_etag_of_an_input_that_exists(server, job, scheme):
     assert submit_job() == (job_id, "")
 
 
+def test_job_key_accepts_a_weakened_etag_and_a_mirror_with_another_time(job):
+    def submit_job(etag, day):
+        def replace_version(request):
+            response = job.proxy.forward_request(request)
+            version = {"etag": etag, "last-modified": f"{day} Jan 2024 00:00:00 GMT"}
+            return replace(response, headers=response.headers | version)
+
+        job.proxy.handle_request = replace_version
+        return job.start_map("--detach", f"--job-key={job.directory}").communicate(timeout=120)
+
+    job_id, _ = submit_job('"a"', "Mon, 01")
+    job.assert_success(job.pool.start_command("wait", job_id.strip()))
+    assert submit_job('W/"a"', "Mon, 01") == (job_id, "")
+    assert submit_job('"a"', "Tue, 02") == (job_id, "")
+    assert "another request" in submit_job('W/"a"', "Tue, 02")[1]
+    assert "another request" in submit_job('"b"', "Mon, 01")[1]
+
+
 def test_job_key_matches_a_stored_digest_without_queries(job):
     def submit_job():
         return job.start_map("--detach", f"--job-key={job.directory}").communicate(timeout=120)

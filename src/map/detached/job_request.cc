@@ -1,6 +1,7 @@
 #include "map/detached/job_request.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 #include <iostream>
 
@@ -10,6 +11,7 @@
 #include "map/resident/program_identity.h"
 #include "storage/url.h"
 #include "storage/url_input.h"
+#include "storage/url_version.h"
 
 namespace flockfork {
 namespace {
@@ -21,12 +23,38 @@ auto RetryDuringOutage(const DetachedSubmission& submission, const Call& call) {
   return StoreOutageRetry(submission.options.fork_attributes.queue_timeout_ms * 1ms).RunCall(call);
 }
 
+// A record has only hashes. Each field gets the value with its hash among those that `current`
+// allows, or else a value that differs from them.
+proto::Location RestoreUrlVersion(const proto::ContentVersion& earlier,
+                                  const proto::Location& current) {
+  const auto find_value = [](uint32_t hash, const std::vector<std::string>& values) {
+    const auto entry = std::ranges::find(values, hash, HashVersionField);
+    return entry != values.end() ? *entry : "other than " + values.front();
+  };
+  proto::Location location;
+  location.set_size_bytes(earlier.size_bytes());
+  if (earlier.has_etag_hash()) {
+    const std::string etag(absl::StripPrefix(current.etag(), "W/"));
+    location.set_etag(find_value(earlier.etag_hash(), {etag, "W/" + etag}));
+  }
+  if (earlier.has_modification_time_hash()) {
+    location.set_last_modified(
+        find_value(earlier.modification_time_hash(), {current.last_modified()}));
+  }
+  return location;
+}
+
+// Returns `earlier` for a URL that still has that version, possibly with other headers.
 absl::StatusOr<proto::ContentVersion> ReadInputVersion(const std::string& name,
-                                                       CredentialSource& credentials) {
+                                                       CredentialSource& credentials,
+                                                       const proto::ContentVersion& earlier = {}) {
   if (!IsUrl(name)) return ReadContentVersion(name);
   FF_ASSIGN_OR_RETURN(const UrlDescription description,
                       DescribeUrl(name, {credentials.GetCredentials()}));
   const proto::Location& location = description.location;
+  if (CompareVersions(RestoreUrlVersion(earlier, location), location) == VersionMatch::kSame) {
+    return earlier;
+  }
   proto::ContentVersion version;
   if (description.has_size) version.set_size_bytes(location.size_bytes());
   if (!location.etag().empty()) version.set_etag_hash(HashVersionField(location.etag()));
@@ -38,13 +66,17 @@ absl::StatusOr<proto::ContentVersion> ReadInputVersion(const std::string& name,
 
 // A URL that its server refuses counts as deleted, since S3 reports a missing object as forbidden
 // to a user who cannot list the bucket.
-absl::Status AddRemainingInputs(const std::vector<std::string>& names, proto::JobRequest& request) {
+absl::Status AddRemainingInputs(const std::vector<std::string>& names,
+                                const proto::JobRequest& earlier, proto::JobRequest& request) {
   FF_ASSIGN_OR_RETURN(const auto credentials, CredentialSource::Load(names));
   bool has_server_failed = false;  // Each further request could take as long.
   for (const std::string& name : names) {
+    const int index = request.input_versions_size();
     proto::ContentVersion& version = *request.add_input_versions();
     if (has_server_failed && IsUrl(name)) continue;
-    const absl::StatusOr<proto::ContentVersion> result = ReadInputVersion(name, *credentials);
+    const absl::StatusOr<proto::ContentVersion> result = ReadInputVersion(
+        name, *credentials,
+        index < earlier.input_versions_size() ? earlier.input_versions(index) : version);
     if (result.ok()) {
       version = *result;
     } else if (IsHostStorageError(result.status())) {
@@ -113,7 +145,7 @@ absl::StatusOr<std::vector<std::string>> ListDifferences(const DetachedSubmissio
   proto::JobRequest current = DescribeOptions(submission);
   FF_RETURN_IF_ERROR(AddCurrentProgram(submission, earlier.program(), current));
   std::vector<std::string> names = ListReadPaths(submission.options);
-  FF_RETURN_IF_ERROR(AddRemainingInputs(names, current));
+  FF_RETURN_IF_ERROR(AddRemainingInputs(names, earlier, current));
   std::ranges::transform(names, names.begin(), RedactInputName);
   return ListRequestDifferences(earlier, current, names);
 }

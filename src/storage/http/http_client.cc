@@ -7,7 +7,6 @@
 namespace flockfork {
 namespace {
 
-constexpr Duration kRetryTimeout = 120s;
 constexpr Duration kFirstContactTimeout = 2s;
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
@@ -167,7 +166,7 @@ class HttpCall {
     if (IsTemporaryStatus(response.status_code) ||
         (request_.is_temporary_error != nullptr && request_.is_temporary_error(response))) {
       has_bad_reply_ = true;
-      if (RecordFailure() <= kRetryTimeout) return std::nullopt;
+      if (RecordFailure() <= request_.timeouts.retry) return std::nullopt;
     } else if (request_.is_from_wrong_server != nullptr &&
                request_.is_from_wrong_server(response)) {
       has_bad_reply_ = true;
@@ -193,12 +192,14 @@ class HttpCall {
       max_body_bytes_ = response.body_bytes;
       first_failure_time_.reset();  // A long download can break several times.
     }
+    // A replacement is no failure of the server, and RateEstimate limits their number.
+    if (transfer.HasSlowConnection()) return std::nullopt;
     if (code == CURLE_OPERATION_TIMEDOUT) ++timeout_count_;
     const bool is_server_unknown =
         IsConnectionFailure(code) && !GetServerHistory(origin_).has_answered &&
         !transfer.HasTriedAddressWithoutPenalty() && timeout_count_ == 0 &&
         (request_.is_first_contact || transfer.HasNoNetwork());
-    if (RecordFailure() <= (is_server_unknown ? kFirstContactTimeout : kRetryTimeout)) {
+    if (RecordFailure() <= (is_server_unknown ? kFirstContactTimeout : request_.timeouts.retry)) {
       return std::nullopt;
     }
     return absl::UnavailableError(transfer.DescribeFailure());

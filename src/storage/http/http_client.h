@@ -47,6 +47,7 @@ struct HttpTimeouts {
   std::optional<Duration> slow_reply;
   Duration silent_host = 40s;  // Without a TCP acknowledgement, also of keepalive probes.
   Duration rate_window = 3s;   // A connection that is slow for this long is replaced.
+  Duration retry = 120s;       // From the first failure without progress to the last attempt.
 };
 
 struct HttpRequest {

@@ -35,6 +35,8 @@ namespace {
 
 // The chance that none of them starts at a certain one of two addresses is 2^-40.
 constexpr int kRequestCount = 40;
+// A test shortens only the timeout that it needs, since another one can expire under load.
+constexpr HttpTimeouts kLongTimeouts{.connect = 5min, .stall = 5min};
 
 void DropAllPackets(int fd) {
   sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
@@ -53,10 +55,15 @@ void CloseIdleConnections() {
   GetHttpClientState().idle_connections.clear();
 }
 
+bool HasPenalty(const std::string& host, uint16_t port) {
+  const absl::MutexLock lock(&GetHttpClientState().mutex);
+  return GetHttpClientState().penalties.HasPenalty(absl::StrCat(host, ":", port), Clock::now());
+}
+
 HttpRequest MakePairRequest(const TestServer& server) {
   return {.url = absl::StrCat("http://", kPairName, ":", server.GetPort()),
           .is_first_contact = true,
-          .timeouts = {.connect = 1s, .stall = 1s}};
+          .timeouts = kLongTimeouts};
 }
 
 std::string AnswerOk(const std::string& /*request*/) { return FormatReply("200 OK"); }
@@ -83,15 +90,15 @@ TEST_P(BadAddressTest, CostsTimeOnce) {
   if (GetParam() == AddressFault::kDropsPackets) DropAllPackets(bad_server.GetListener());
   if (GetParam() == AddressFault::kRefuses) shutdown(bad_server.GetListener(), SHUT_RDWR);
   HttpRequest request = MakePairRequest(good_server);
-  request.timeouts = {.connect = 4s, .stall = 4s};  // The good address must not time out.
+  if (GetParam() == AddressFault::kDropsPackets) request.timeouts.connect = 4s;
+  if (GetParam() == AddressFault::kSilent) request.timeouts.stall = 4s;
   for (int index = 0; index < kRequestCount; ++index) {
+    if (HasPenalty(kFirstHost, good_server.GetPort())) request.timeouts = kLongTimeouts;
     CloseIdleConnections();
     EXPECT_EQ(GetValue(SendHttpRequest(request, {})).status_code, 200);
   }
   EXPECT_LE(bad_count, 1);
-  const absl::MutexLock lock(&GetHttpClientState().mutex);
-  EXPECT_TRUE(GetHttpClientState().penalties.HasPenalty(
-      absl::StrCat(kFirstHost, ":", good_server.GetPort()), Clock::now()));
+  EXPECT_TRUE(HasPenalty(kFirstHost, good_server.GetPort()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, BadAddressTest,
@@ -164,7 +171,7 @@ TEST(HttpClientTest, SlowDownloadIsRepeatedOrLeftToTheCaller) {
     const TestServer server(
         [&](int fd, const std::string&) { SendBody(fd, kSizeBytes, ++connection_count == 1); });
     const HttpRequest request{.url = server.GetUrl(),
-                              .timeouts = {.rate_window = 500ms},
+                              .timeouts = {.stall = 1h, .rate_window = 500ms},
                               .resumable_bytes = is_resumable ? kSizeBytes : 0};
     EXPECT_EQ(GetValue(SendHttpRequest(request, {})).body_bytes < kSizeBytes, is_resumable);
     EXPECT_EQ(connection_count > 1, !is_resumable);
@@ -177,7 +184,7 @@ TEST(HttpClientTest, ServerThatIsSlowOnAllConnectionsSucceeds) {
   EXPECT_EQ(GetValue(SendHttpRequest(request, {})).body_bytes, 150'000);
 }
 
-TEST(HttpClientTest, SlowUploadIsRepeated) {
+TEST(HttpClientTest, SlowUploadIsRepeatedRegardlessOfTheRetryTimeout) {
   const std::string body(5'000'000, 'x');
   std::atomic<int> connection_count = 0;
   const TestServer server([&](int fd, const std::string& /*request*/) {
@@ -192,10 +199,11 @@ TEST(HttpClientTest, SlowUploadIsRepeated) {
     }
     TestServer::SendText(fd, AnswerOk(""));
   });
-  const HttpRequest request{.method = "PUT",
-                            .url = server.GetUrl(),
-                            .body = body,
-                            .timeouts = {.stall = 1h, .rate_window = 500ms}};
+  const HttpRequest request{
+      .method = "PUT",
+      .url = server.GetUrl(),
+      .body = body,
+      .timeouts = {.connect = 1h, .stall = 1h, .rate_window = 500ms, .retry = -1s}};
   EXPECT_EQ(GetValue(SendHttpRequest(request, {})).status_code, 200);
   EXPECT_GT(connection_count, 1);
 }
@@ -221,6 +229,7 @@ TEST(HttpClientTest, SlowRequestIsSentOnceAndNeverToASilentAddress) {
       kFirstHost, good_server.GetPort());
   HttpRequest request = MakePairRequest(good_server);
   request.method = "POST";
+  request.timeouts.stall = 1s;
   request.timeouts.slow_reply = 1h;
   for (int index = 0; index < kRequestCount; ++index) {
     CloseIdleConnections();
