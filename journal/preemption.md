@@ -44,3 +44,15 @@ A suspension discards a batch of bwa that has run for a minute. The objection to
 
 The evaluator decides by the stated memory, and the host by the measured one. After two refused starts the evaluator rules freezing out, which ends the frozen clone.
 A host thaws in any order, so its frozen clones must have one user and priority. The init processes are not stopped, so they still end their namespaces with the daemon.
+
+## Figures with freezing
+
+`time_failures.py --clones 8 --job-seconds 20`, one run for each case, at a load of about 120 on 32 cores, so the noise exceeds the differences. The tasks are too short to be frozen.
+
+| Case | Small job | Alone | The large job, against 33.0 s without an event | Recomputed tasks |
+|---|---|---|---|---|
+| `urgent-job` | 2.86 s | 2.85 s | 29.1 s | 0 |
+| `other-user` | 2.14 s | 3.87 s | 26.0 s | 0 |
+| `drained-rack`: two hosts, drained in 1.3 s and then killed | | | 26.3 s | 0 |
+
+The gain of freezing itself was not measured.
