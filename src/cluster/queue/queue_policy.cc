@@ -99,9 +99,12 @@ class Evaluation {
   // A user's cores and next fork. Lower is better; contenders_ is sorted by age.
   using Rank = std::pair<double, Contender*>;
 
+  bool HasReachedBypassLimit(const Contender& contender) const {
+    return contender.bypass_counts.as_oldest_of_user >= max_bypass_count_;
+  }
+
   bool IsOverdue(const Contender& contender) const {
-    return !contender.fork.is_preemptible &&
-           contender.bypass_counts.as_oldest_of_user >= max_bypass_count_;
+    return !contender.fork.is_preemptible && HasReachedBypassLimit(contender);
   }
 
   // Without the penalty for a cold host, users with equal shares would exchange hosts, and so
@@ -113,7 +116,7 @@ class Evaluation {
       Contender& contender = *user.contenders[index];
       if (contender.fork.priority < first_fork.priority) break;
       if (!IsNextHostCold(contender)) return {core_count, &contender};
-      if (IsOverdue(contender)) break;
+      if (HasReachedBypassLimit(contender)) break;
     }
     return {core_count * kColdHostPenalty, user.contenders.front()};
   }
@@ -213,6 +216,12 @@ class Evaluation {
   PreemptionPlanner planner_;
 };
 
+// Equal for forks that are served by age. A job of `map` can wait without a limit, and so must not
+// keep a younger fork of another rank from counting its bypasses.
+size_t HashRank(const Contender& contender) {
+  return absl::HashOf(contender.fork.is_preemptible, contender.fork.priority);
+}
+
 // Equal for forks that can use the same hosts.
 size_t HashConstraints(const Contender& contender) {
   const PlacementRequest& placement = contender.fork.placement;
@@ -294,8 +303,7 @@ std::map<size_t, proto::HostGrant> QueuePolicy::GrantHosts(std::span<const proto
     const QueueRequest& request = contenders[index].request;
     last_grants_[request.fork_id] = {request.failed_start_count, grant, bypassed};
   }
-  for (const Contender* contender :
-       ListBypassedForks(contenders, [](const Contender&) { return size_t{0}; })) {
+  for (const Contender* contender : ListBypassedForks(contenders, HashRank)) {
     bypass_counts_[contender->request.fork_id].as_oldest_of_user += clone_count;
     bypassed->oldest_of_user.push_back(contender->request.fork_id);
   }

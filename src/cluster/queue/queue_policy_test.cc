@@ -221,6 +221,33 @@ TEST(QueuePolicyTest, PreemptingJobsNeitherStarveNorPreemptAFixedSizeFork) {
   }
 }
 
+TEST(QueuePolicyTest, FixedSizeForkBecomesOverdueBehindAnOlderMapJobOfItsUser) {
+  SimulatedPool pool(4);
+  pool.SubmitJob(MakeMapJob(1, 1, /*priority=*/-1));
+  const std::string wide_id = pool.SubmitJob({.uid = 1, .min_clone_count = 4, .work = 100});
+  for (int index = 0; index < 500; ++index) {
+    pool.SubmitJob(MakeMapJob(1, 1, /*priority=*/1, /*work=*/3 + index % 5));
+  }
+  pool.RunSteps(100);
+  EXPECT_GT(pool.jobs[wide_id].start_step, 0);
+}
+
+TEST(QueuePolicyTest, YoungerMapJobsWithAWarmImageDoNotStarveAColdOne) {
+  SimulatedPool pool(4);
+  const auto submit_job = [&](uint64_t index_key, int priority) {
+    SimulatedPool::Job job = MakeMapJob(1, 1, priority, /*work=*/3);
+    job.index_key = index_key;
+    return pool.SubmitJob(job);
+  };
+  for (int index = 0; index < 4; ++index) submit_job(/*index_key=*/1, /*priority=*/0);
+  pool.RunSteps(1);
+  submit_job(/*index_key=*/1, /*priority=*/-1);
+  const std::string cold_id = submit_job(/*index_key=*/2, /*priority=*/0);
+  for (int index = 0; index < 500; ++index) submit_job(/*index_key=*/1, /*priority=*/0);
+  pool.RunSteps(100);
+  EXPECT_GT(pool.jobs[cold_id].start_step, 0);
+}
+
 TEST(QueuePolicyTest, SmallForksFillAGapUntilTheyHaveBypassedAWideOneByItsWidth) {
   SimulatedPool pool(4);
   pool.SubmitJob({.work = 25});
