@@ -39,13 +39,15 @@ class LogPrinter {
       needs_titles_ |= !clone_id_.has_value() || clone.attempt() > 1;
       for (uint32_t attempt = 1; attempt <= clone.attempt(); ++attempt) {
         const LogKey key(clone_id, attempt);
-        if (logs_[key].is_complete) continue;
+        LogState& log = logs_[key];
+        if (log.is_complete || (log.is_deferred && !is_last_call)) continue;
         const absl::Status status = PrintLog(fork.record().fork_id(), key);
         FF_RETURN_IF_ERROR(write_status_);
         const bool is_last_attempt = attempt == clone.attempt();
-        logs_[key].is_complete = is_last_call || !is_last_attempt ||
-                                 (status.ok() && clone.state() != proto::MemberRecord::RUNNING);
-        if (status.ok() || !logs_[key].is_complete) continue;
+        const bool has_ended = !is_last_attempt || clone.state() != proto::MemberRecord::RUNNING;
+        log.is_complete = is_last_call || (status.ok() && has_ended);
+        log.is_deferred = !status.ok() && !is_last_attempt;
+        if (status.ok() || !log.is_complete) continue;
         std::cerr << "flockfork: " << FormatLogName(key) << ": " << status.message() << '\n';
         if (is_last_attempt) ++missing_count_;
       }
@@ -66,6 +68,8 @@ class LogPrinter {
   struct LogState {
     uint64_t printed_bytes = 0;
     bool is_complete = false;
+    // Only the last call reads it again, since each read from a lost host delays the other logs.
+    bool is_deferred = false;
   };
 
   static std::string FormatLogName(LogKey key) {

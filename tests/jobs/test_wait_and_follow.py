@@ -2,6 +2,7 @@
 
 import pytest
 from jobs.job_site import open_job_site
+from local_pool import wait_until
 from scripted_fork import ScriptedFork
 
 
@@ -59,6 +60,23 @@ def test_follow_prints_each_line_once_through_a_restart(site):
     assert follower.wait(timeout=120) == single_follower.wait(timeout=120) == 0
     assert follower.stdout.read() == ""
     assert single_follower.stdout.read() == "first\nsecond\nfourth\n"
+
+
+def test_follow_prints_the_last_lines_of_an_attempt_whose_host_returns(create_pool):
+    pool = create_pool(3)
+    fork = ScriptedFork(pool, 1, max_attempts=2)
+    host = fork.get_member(1)["host"]
+    assert fork.call_clone(1, "log 0 first") == (0, "")
+    pool.inject_fault(host, "kill-daemon")
+    fork.wait_for_attempt(1, 2)
+    assert fork.call_clone(1, "log 0 second") == (0, "")
+    follower = pool.start_command("logs", "--follow", fork.fork_id)
+    assert follower.stdout.readline() == "==> clone 1, attempt 2 <==\n"
+    assert follower.stdout.readline() == "second\n"
+    pool.inject_fault(host, "restart")
+    wait_until(lambda: "first" in pool.run_command("logs", fork.fork_id).stdout)
+    fork.post_command(1, "exit 0")
+    assert follower.communicate(timeout=120) == ("==> clone 1, attempt 1 <==\nfirst\n", "")
 
 
 def test_follow_ends_with_the_last_lines_of_the_job(site):
