@@ -10,6 +10,7 @@
 #include "admin/parent_session.h"
 #include "base/condition_variable.h"
 #include "base/sleep.h"
+#include "client/clone_wait.h"
 #include "client/framing.h"
 #include "cluster/container_id.h"
 #include "cluster/member/member_rules.h"
@@ -260,9 +261,10 @@ absl::Status AdminSession::SendFork(const ForkState& state, const std::string& w
   proto::AdminResponse response;
   proto::ForkDetails& fork = *response.mutable_fork();
   fork.set_state(state.GetOverallState());
-  fork.set_wait_reason(wait_reason);
   *fork.mutable_record() = state.record;
   fork.mutable_members()->Assign(state.members.begin(), state.members.end());
+  const bool is_preempted = wait_reason.empty() && IsWaitingAfterPreemption(fork);
+  fork.set_wait_reason(is_preempted ? kPreemptionWaitReason : wait_reason);
   return SendFrame(connection_fd_, response);
 }
 

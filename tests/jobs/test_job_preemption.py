@@ -167,6 +167,8 @@ def test_suspended_job_ends_after_the_loss_of_its_snapshot(site):
     site.wait_until_running(urgent_sample)
     assert read_clone(site, fork_id)["host"] == ""
     assert any("have preempted its clones" in line for line in process.stderr)
+    for name in (fork_id, site.list_jobs(sample)[0]["job_id"]):
+        assert "have preempted its clones" in site.pool.read_json("inspect", name)["wait_reason"]
     kill_snapshots(site)
     site.run_command("drain", "host2", "--no-wait")  # It has cached a part of the image.
     site.run_command("drain", "host3", "--cancel")

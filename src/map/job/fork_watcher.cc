@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/clone_wait.h"
 #include "client/forgotten_fork.h"
 #include "map/job/pipe_writers.h"
 #include "store/fork_state.h"
@@ -18,23 +19,9 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kMinReasonInterval = 1s;
 constexpr Duration kMaxReasonInterval = 64s;
 
-bool HasLostAllHosts(const proto::ForkDetails& fork) {
-  const auto is_placed = [](const proto::MemberRecord& clone) {
-    return clone.has_host() && !clone.has_exited() && !clone.is_frozen();
-  };
-  return fork.state() == proto::ForkSummary::RUNNING &&
-         fork.record().task_outcome() == proto::ForkRecord::NO_TASK_OUTCOME &&
-         std::none_of(fork.members().begin() + 1, fork.members().end(), is_placed);
-}
-
 std::string DescribeWait(const proto::ForkDetails& fork) {
-  if (!HasLostAllHosts(fork)) return "";
-  const auto is_preempted = [](const proto::MemberRecord& clone) {
-    return clone.is_frozen() || (clone.is_suspended() && !clone.has_host());
-  };
-  return std::ranges::any_of(fork.members(), is_preempted)
-             ? "waiting for hosts, because other forks or a drain have preempted its clones"
-             : "waiting for hosts to replace the lost ones";
+  if (IsWaitingAfterPreemption(fork)) return kPreemptionWaitReason;
+  return HasLostAllHosts(fork) ? "waiting for hosts to replace the lost ones" : "";
 }
 
 void RecordCommittedFork(const proto::ForkDetails& fork, JobProgress& progress) {
