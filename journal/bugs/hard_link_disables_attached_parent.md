@@ -14,7 +14,7 @@ Found by a tester (a model), area `history`. `perf record` links the system's li
 | Accepting a new link count | A link that is removed again leaves the old count, and a write can accompany a link |
 | inotify | Reports no write of another client of a file server, and none through a mapping |
 
-**Cost.** The parent reads its files a second time: 64 MiB before it is ready, and the rest afterwards. It stops at 1 GiB more than twice its memory, so that it does not read a large database that the program has only opened.
+**Cost.** The parent reads its files a second time: 64 MiB more than its memory during its capture, and the rest after it is ready. With only 64 MiB before that, a link to a larger index right after `ready` still refused all jobs. It stops at 1 GiB more than twice its memory, so that it does not read a large database that the program has only opened.
 A file beyond that limit, or one whose change time moves before it has been read, still refuses jobs.
 
 **Test.** `test_change_of_only_the_change_time_refuses_no_job`, which failed on the old code, and the case with a link of `test_job_is_refused_after_the_index_has_changed`.

@@ -122,6 +122,14 @@ def test_job_is_refused_after_the_index_has_changed(client, change):
     assert f"{client.directory}/index has changed" in read_error(client.start_job())
 
 
+def test_large_index_can_be_linked_once_the_parent_is_ready(client):
+    script = "import sys; index = open('index', 'rb').read(); print(end=open(sys.argv[1]).read())"
+    (client.directory / "index").write_bytes(b"a" * (128 << 20))
+    client.start_ready_parent(command=[sys.executable, "-c", script, "{}"])
+    os.link(client.directory / "index", client.directory / "link")
+    assert read_output(client.start_job()) == "".join(MATES[0])
+
+
 def test_change_of_only_the_change_time_refuses_no_job(client):
     def change_index(script):
         subprocess.run(script, shell=True, cwd=client.directory, check=True)

@@ -26,7 +26,7 @@
 namespace flockfork {
 namespace {
 
-// The loaded files that get a checksum before the parent is ready.
+// The loaded files that get a checksum before the parent is ready, beyond the size of its memory.
 constexpr uint64_t kEagerChecksumBytes = uint64_t{64} << 20;
 constexpr uint64_t kExtraChecksumBytes = uint64_t{1} << 30;
 constexpr Duration kPollInterval = 50ms;
@@ -162,16 +162,18 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
   absl::Status LoadProgram(const std::stop_token& stop_token) {
     FF_ASSIGN_OR_RETURN(proto::ProgramDescription program,
                         DescribeResidentProgram(options_, *program_, loaded_files_));
-    loaded_files_.ComputeChecksums(kEagerChecksumBytes, stop_token);
+    const uint64_t memory_bytes = ReadMemoryBytes(program_->GetParentPid());
+    std::jthread checksum_thread(
+        [&] { loaded_files_.ComputeChecksums(kEagerChecksumBytes + memory_bytes, stop_token); });
     // After any other error, such as a restart of the daemon, the first job captures the program.
     if (absl::Status status = program_->CaptureProgram().status(); absl::IsUnimplemented(status)) {
       return status;
     }
+    checksum_thread.join();
     program.set_program_hash(std::hash<std::string>()(absl::StrCat(
         FormatCommand(options_), program.SerializeAsString(), loaded_files_.DescribeFiles())));
     program.set_parent_id(parent_id_);
     state_.UpdateValue([&](State& state) { state.description = program.SerializeAsString(); });
-    const uint64_t memory_bytes = ReadMemoryBytes(program_->GetParentPid());
     listener_.AnnounceProcess(program_->GetParentPid(), memory_bytes);
     std::cout << "ready" << std::endl;
     // The program has not read all of a file that is much larger than its memory.
