@@ -1,10 +1,12 @@
 """Keeps a clone of map() from waiting for the parent's other threads and its child processes."""
 
+import contextlib
 import ctypes
 import errno
 import gc
 import mmap
 import os
+import selectors
 import socket
 import stat
 import sys
@@ -54,12 +56,23 @@ def guard_method(module: str, class_name: str, name: str, guard: Callable[[Any],
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
 
 
+def _copy_selector(selector: selectors.EpollSelector) -> selectors.EpollSelector:
+    """The processes of a clone share an inherited epoll set, and would get each other's events."""
+    new_selector = selectors.EpollSelector()
+    for key in selector.get_map().values():
+        with contextlib.suppress(OSError, ValueError):  # The file is closed.
+            new_selector.register(key.fileobj, key.events, key.data)
+    return new_selector
+
+
 def _reconnect_event_loop(loop: Any) -> None:
     """Replaces the detached socket pair through which threads and signals wake `loop`."""
     if getattr(loop, "_ssock", None) is None or loop.is_running():
         return
     if stat.S_ISSOCK(os.fstat(loop._ssock.fileno()).st_mode):
         return
+    if isinstance(loop._selector, selectors.EpollSelector):
+        loop._selector = _copy_selector(loop._selector)
     loop._remove_reader(loop._ssock.fileno())
     for old_socket, new_socket in zip((loop._ssock, loop._csock), socket.socketpair()):
         with new_socket:  # signal.set_wakeup_fd can have the old descriptor's number.

@@ -263,3 +263,22 @@ def test_interrupt_ends_every_process(run_script):
             map_items(hold_lock, range(3), processes_per_clone=3)
         assert not is_locked()
     """)
+
+
+def test_idle_event_loop_of_the_parent_reports_no_event_of_a_sibling(run_script):
+    run_script("""
+        import asyncio
+        loop = asyncio.new_event_loop()
+        async def is_pipe_readable(index):
+            read_fd, write_fd = os.pipe()
+            readable_event = asyncio.Event()
+            loop.add_reader(os.dup2(read_fd, 100), readable_event.set)
+            os.write(write_fd, b"x" * index)
+            wait_for_items(index, 2)
+            for _ in range(3):
+                await asyncio.sleep(0)
+            wait_for_items(index + 2, 4)
+            return readable_event.is_set()
+        run_item = lambda index: loop.run_until_complete(is_pipe_readable(index))
+        assert map_items(run_item, range(2), processes_per_clone=2) == [False, True]
+    """)
