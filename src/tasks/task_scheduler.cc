@@ -100,6 +100,7 @@ std::optional<TaskScheduler::FinalRun> TaskScheduler::FailRun(WorkerId worker_id
   if (failure == RunFailure::kCrashed || failure == RunFailure::kStalled) {
     task.crashed_worker_ids.push_back(worker_id);
     task.last_crash_time = next_selection_time_;
+    task.is_last_failure_stall = failure == RunFailure::kStalled;
   }
   const bool is_last_crash =
       failure == RunFailure::kCrashed && ++task.crash_count >= workers_.at(worker_id).max_attempts;
@@ -179,7 +180,8 @@ bool TaskScheduler::AwaitsOtherWorker(const Task& task, TimePoint now) const {
     return entry.second.slot_count > 0 &&
            std::ranges::count(task.crashed_worker_ids, entry.first) == 0;
   };
-  return now < task.last_crash_time + timeout &&
+  // Nothing ends the second stall of a task, so it must not return to that worker.
+  return (task.is_last_failure_stall || now < task.last_crash_time + timeout) &&
          std::any_of(workers_.begin(), workers_.end(), is_other_worker);
 }
 

@@ -139,6 +139,7 @@ class TaskScheduler {
     std::vector<WorkerId> worker_ids;  // Of the current runs, oldest first.
     std::vector<WorkerId> crashed_worker_ids;
     TimePoint last_crash_time;
+    bool is_last_failure_stall = false;
   };
 
   struct Worker {

@@ -299,6 +299,24 @@ TEST(TaskSchedulerTest, IdleWorkerRepeatsAnAlignmentBehindTwoOthersBeforeTheQueu
   EXPECT_EQ(list_started_tasks(TaskKind::kGeneric), (std::vector<uint64_t>{0, 1, 2}));
 }
 
+TEST(TaskSchedulerTest, StalledTaskWaitsForAnotherWorkerWhileOneExists) {
+  StartRecorder recorder;
+  TaskScheduler scheduler(recorder, /*window_bytes=*/0, /*repeats_slow_runs=*/false);
+  const WorkerId stalled_worker_id = scheduler.AddWorker(kMaxAttempts);
+  const WorkerId busy_worker_id = scheduler.AddWorker(kMaxAttempts);
+  for (const WorkerId worker_id : {stalled_worker_id, busy_worker_id}) {
+    scheduler.SetSlotCount(worker_id, 1);
+    scheduler.AddTask(0);
+  }
+  scheduler.StartRuns({}, TimePoint());
+  ASSERT_FALSE(scheduler.FailRun(stalled_worker_id, 0, RunFailure::kStalled));
+  scheduler.StartRuns({}, TimePoint(1h));
+  EXPECT_EQ(recorder.task_ids, (std::vector<uint64_t>{0, 1}));
+  scheduler.RemoveWorker(busy_worker_id);
+  scheduler.StartRuns({}, TimePoint(2h));
+  EXPECT_EQ(recorder.task_ids, (std::vector<uint64_t>{0, 1, 0}));
+}
+
 TEST(TaskSchedulerTest, RandomFaultsYieldOneOutcomeForEachTask) {
   for (uint32_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);

@@ -36,7 +36,7 @@ def pool(create_pool):
 
 @pytest.mark.parametrize("arguments", ["2, min_clone_count=2", "2, timeout=60, max_attempts=1"])
 def test_complete_job_succeeds_despite_a_failed_clone(pool, tmp_path, arguments):
-    process = start_python(pool, SCRIPT.format(arguments), tmp_path)
+    process = start_python(pool, SCRIPT.format(f"{arguments}, processes_per_clone=1"), tmp_path)
     wait_until((tmp_path / "started").exists)
     fork_id = pool.read_json("forks")[0]["fork_id"]
     pool.inject_fault("host1", "kill")

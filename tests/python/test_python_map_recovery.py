@@ -31,7 +31,8 @@ def map_across_restart(function, change_state):
         restart_daemon()
         pathlib.Path("gate").touch()
     threading.Thread(target=inject_fault, daemon=True).start()
-    return flockfork.map(run_item, range(2), 1, timeout=60, queue_timeout=60)
+    return flockfork.map(  # With one process, item 0 finishes before the fault.
+        run_item, range(2), 1, timeout=60, queue_timeout=60, processes_per_clone=1)
 """
 
 

@@ -489,6 +489,7 @@ def test_slow_item_does_not_let_imap_run_far_ahead(run_script):
 def test_imap_yields_all_values_before_a_failed_item(run_script):
     run_script("""
         flockfork._map_job._MAX_OUTSTANDING_TASK_COUNT = 7
+        imap_items = functools.partial(imap_items, processes_per_clone=2)  # Bounds the task count.
         assert list(imap_items(abs, range(9999), clone_count=2)) == list(range(9999))
         for error_type, fail in [(ZeroDivisionError, lambda: 1 / 0), (TypeError, threading.Lock)]:
             values = []
