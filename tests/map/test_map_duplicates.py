@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from local_pool import wait_until
 from map_jobs import CLONE_COUNT, MapJob
+from test_map_formats import create_sam_job
 from test_map_sort import run_samtools, sort_with_corrupt_run, start_sort, wait_for_exit
 
 OPTIONS = ("--mark-duplicates", "--duplicate-metrics=metrics.txt")
@@ -239,3 +240,14 @@ def test_reads_with_one_name_are_refused(shared_pool, tmp_path):
     process = start_sort(shared_pool, job, *OPTIONS, "--allow-split-dependence")
     assert "needs distinct read names" in wait_for_exit(process, expected_status=1)
     assert not (tmp_path / "metrics.txt").exists()
+
+
+def test_tasks_need_one_order_of_read_groups(shared_pool, tmp_path):
+    """Signatures identify a library by its index in their task's header."""
+    header, lines = "@SQ\tSN:b\tLN:9\n", ["@RG\tID:x\tLB:one\n", "@RG\tID:y\tLB:two\n"]
+    job = create_sam_job(tmp_path, header + "".join(lines), header + "".join(reversed(lines)))
+    options = ("--sort", "--allow-split-dependence")
+    result = job.run_map(shared_pool, *options, *OPTIONS, check=False)
+    assert result.returncode == 1 and "has another index" in result.stderr, result.stderr
+    job.assert_no_output_remains()
+    job.run_map(shared_pool, *options)

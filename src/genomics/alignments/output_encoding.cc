@@ -72,7 +72,7 @@ absl::StatusOr<std::string> OutputEncoding::AddTaskHeader(size_t task_index,
   if (output_header_.has_value()) {
     FF_RETURN_IF_ERROR(CheckTaskHeader(*output_header_, parent_partial_line_ + header,
                                        request_.format() == EncodingRequest::BAM,
-                                       IsCram() && !IsSorted()));
+                                       request_.marks_duplicates() || (IsCram() && !IsSorted())));
     return "";
   }
   if (!summary.has_text()) return "";

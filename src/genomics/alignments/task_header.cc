@@ -87,8 +87,8 @@ absl::Status CheckTaskHeader(absl::string_view output_header, absl::string_view 
   const auto read_group = std::ranges::mismatch(lines.read_groups, output_lines.read_groups).in1;
   if (needs_read_group_order && read_group != lines.read_groups.end()) {
     return MakeHeaderError(*read_group,
-                           "has another index in the output's header, which CRAM output without "
-                           "--sort does not permit");
+                           "has another index in the output's header, which neither "
+                           "--mark-duplicates nor CRAM output without --sort permits");
   }
   if (lines.other_lines.size() <= output_lines.other_lines.size()) return absl::OkStatus();
   return MakeHeaderError(lines.other_lines.back(), kMissingLine);
