@@ -26,7 +26,7 @@ A task is failed only after its child and that child's descendants have exited, 
 | A cgroup | Exact, but limits can be off |
 | The soft `RLIMIT_LOCKS` as a marker | Chosen. It is inherited through all of these, and Linux does not enforce it |
 
-- **Stall.** The monitor maps the blocked process to its child. If that clone has other runs, the queue sends `kAbort`, and only that child is killed. A sole run still ends the clone, which moves it off the host.
+- **Stall.** The monitor maps the blocked process to its child. If that clone has other runs that have not stalled, the queue sends `kAbort`, and only that child is killed. The last run still ends the clone, which moves it off the host.
 - **Crash.** A restarted clone was a new worker, so a retry never waited. The worker now persists, and the wait for another one is cut from up to 120 s to 2 s.
 - **Memory.** The clone's leaf cgroup has `memory.oom.group`, which would kill all siblings, so each child gets a leaf. A job that fitted with one process must still finish: a kill beside siblings is not counted, and halves their number. Without limits, the daemon cannot tell that kill from any other, and it counts.
 

@@ -8,3 +8,5 @@ Found by a tester (a model), before the release.
 Only the first stall of a task is ended.
 
 **Fix.** After a stall, the task waits for another worker as long as one exists.
+A clone whose runs have all stalled ends and starts elsewhere,
+because its new processes would take further items, and would count as idle for another host's stall.

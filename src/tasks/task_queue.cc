@@ -320,6 +320,7 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
   }
   if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) return;
 
+  workers_.at(worker_id).aborted_task_ids.erase(header.task_id);
   std::optional<TaskScheduler::FinalRun> run;
   if (!payload->IsStored()) {
     if (scheduler_.IsUnfinished(header.task_id)) outputs_.RecordStorageFull(payload->GetSize());
@@ -344,7 +345,7 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
 // task. The latter also moves the clone off that host. A second stall shows that the call is slow
 // on any host.
 void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id, bool has_own_process) {
-  const Worker& stalled = workers_.at(worker_id);
+  Worker& stalled = workers_.at(worker_id);
   bool has_idle_host = false;
   for (const auto& [other_id, other] : workers_) {
     has_idle_host |= scheduler_.IsWaitingForTask(other_id) &&
@@ -353,7 +354,8 @@ void TaskQueue::EndStalledRun(WorkerId worker_id, uint64_t task_id, bool has_own
   if (!has_idle_host || !stalled_task_ids_.insert(task_id).second) return;
   spdlog::warn("fork_id={} task_id={} is blocked in a file system of host {}, and starts elsewhere",
                stalled.hello.fork_id, task_id, stalled.hello.host_name);
-  if (has_own_process && scheduler_.CountRuns(worker_id) > 1) {
+  stalled.aborted_task_ids.insert(task_id);
+  if (has_own_process && scheduler_.CountRuns(worker_id) > stalled.aborted_task_ids.size()) {
     stalled.stream.SendFrame({.type = FrameType::kAbort, .task_id = task_id});
   } else {
     stalled.stream.FinishSending();

@@ -79,6 +79,7 @@ class TaskQueue : private TaskScheduler::Listener {
     TaskStream& stream;
     // Since when its clone has neither held nor awaited a task.
     TimePoint inactive_since = Clock::now();
+    std::set<uint64_t> aborted_task_ids = {};  // Until it has ended those runs.
   };
 
   void StartRun(WorkerId worker_id, uint64_t task_id, bool is_exclusive) override

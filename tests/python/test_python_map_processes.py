@@ -34,6 +34,14 @@ def is_locked():
     with open("lock") as file:
         return libc.flock(file.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB) != 0
 
+def create_hung_mount():
+    fd = os.open("/dev/fuse", os.O_RDWR)
+    assert libc.unshare(0x20000) == 0  # CLONE_NEWNS.
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    options = b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fd  # It has no server.
+    assert libc.mount(b"hung", b"mount", b"fuse", 0, options) == 0
+    return fd
+
 def count_siblings():
     return len(open(f"/proc/{os.getppid()}/task/{os.getppid()}/children").read().split())
 """
@@ -216,18 +224,33 @@ def test_stall_moves_its_item_and_repeats_no_sibling(run_script):
             if index == 3:
                 os.mkdir("mount")
                 fcntl.flock(os.open("lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_EX)
-                fd = os.open("/dev/fuse", os.O_RDWR)
-                assert libc.unshare(0x20000) == 0  # CLONE_NEWNS.
-                subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-                options = b"fd=%d,rootmode=40000,user_id=0,group_id=0" % fd  # It has no server.
-                assert libc.mount(b"hung", b"mount", b"fuse", 0, options) == 0
-                subprocess.run(["cat", "mount/table"], pass_fds=[fd])
+                subprocess.run(["cat", "mount/table"], pass_fds=[create_hung_mount()])
             if os.path.exists(f"stalled.{clone_ids[0]}"):
                 wait_until(pathlib.Path("done").exists)
             return True
         values = flockfork.map(
             run_item, range(4), 2, min_clone_count=2, max_attempts=1, processes_per_clone=2)
         assert values == [True] * 4 and [count_starts(index) for index in range(3)] == [1] * 3
+    """)
+
+
+def test_clone_ends_once_all_of_its_items_have_stalled(run_script):
+    run_script("""
+        clone_ids = []
+        flockfork.register_clone_hook(lambda hook_id: clone_ids.append(hook_id % 1024))
+        os.mkdir("mount")
+        def run_item(index):
+            wait_for_items(index, 4)
+            if count_starts(index) > 1:
+                wait_until(lambda: not is_locked())
+            elif clone_ids[0] == 1:
+                fcntl.flock(fd := os.open("lock", os.O_CREAT | os.O_RDWR), fcntl.LOCK_SH)
+                # Without the item's RLIMIT_LOCKS, it holds the lock until the clone ends.
+                subprocess.Popen(["prlimit", "--locks=unlimited", "sleep", "600"], pass_fds=[fd])
+                create_hung_mount()
+                open("mount/table")
+        flockfork.map(run_item, range(4), 2, min_clone_count=2, processes_per_clone=2)
+        assert sorted(map(count_starts, range(4))) == [1, 1, 2, 2]
     """)
 
 
