@@ -1,9 +1,6 @@
 find_package(ZLIB REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 pkg_check_modules(archive REQUIRED IMPORTED_TARGET GLOBAL libarchive)
-# scripts/install-dependencies.sh unpacks the headers, and installs no link named libhts.so.
-find_path(HTSLIB_INCLUDE_DIRECTORY htslib/sam.h PATH_SUFFIXES flockfork-htslib REQUIRED)
-find_library(HTSLIB_LIBRARY NAMES hts libhts.so.3 REQUIRED)
 
 flockfork_list_sources(read_sources test_sources
   EXCLUDE alignments duplicates encoder mergers profiles reference)
