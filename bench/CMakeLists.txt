@@ -3,7 +3,6 @@ add_subdirectory(genome)
 add_subdirectory(guests)
 add_subdirectory(image)
 
-add_executable(simulate_qualities simulate_qualities.cc)
 add_executable(digest_records digest_records.cc)
 target_link_libraries(digest_records PRIVATE ff_reads)
 add_executable(cut_benchmark cut_benchmark.cc)

@@ -106,7 +106,7 @@ class PlainStorage:
         ):
             transfers = [reader.submit(self._read_range, *read) for read in reads]
             transfers += [
-                writer.submit(self._write_file, name, data[:size]) for name, size in writes.items()
+                writer.submit(self.write_file, name, data[:size]) for name, size in writes.items()
             ]
         seconds = time.monotonic() - start_time
         for transfer in transfers:
@@ -125,7 +125,7 @@ class PlainStorage:
             command = f"{_CURL} --range {part.start}-{part[-1]} "
         run_script(f"{command}{self._quote_name(file_name)} >/dev/null")
 
-    def _write_file(self, file_name: str, content: bytes) -> None:
+    def write_file(self, file_name: str, content: bytes) -> None:
         command = "dd bs=4M iflag=fullblock conv=fsync status=none of="
         if self.is_s3():
             command = f"{_CURL} --request PUT --data-binary @- --header Content-Type:data/raw "

@@ -52,3 +52,26 @@ def test_genome_cases_check_a_marked_cram(create_pool, tmp_path):
     figures = dict(zip(names, map(json.loads, output.splitlines()), strict=True))
     assert figures["peer"]["record_count"] == figures["check"]["record_count"] >= 8000
     assert figures["check"]["duplicate_count"] > 0 and figures["job"]["floor_ratio"] > 0
+
+
+def test_reference_job_reports_its_phases_and_checks_the_records(create_pool, tmp_path):
+    pool = create_pool(3)
+    environment = pool.environment | {"PATH": f"{BUILD_DIRECTORY}/bin:{pool.environment['PATH']}"}
+    options = ["--megabases=1", "--reads=8000", "--clones=2", "--threads=1", "--runs=1"]
+    options += [f"--storage={tmp_path}", "--run-name=test", "--hosts=host1,host2"]
+
+    def start_benchmark(host, *host_options):
+        command = [BENCHMARK_PATH.with_name("reference_job.py"), tmp_path / host, *options]
+        arguments = ["local", "exec", host, "--", *command, *host_options]
+        return pool.start_command(*arguments, env=environment)
+
+    clone_hosts = [start_benchmark(host, f"--host={host}") for host in ("host1", "host2")]
+    submitter = start_benchmark("host0")
+    output, errors = submitter.communicate(timeout=300)
+    assert submitter.returncode == 0, errors
+    assert [process.wait(timeout=60) for process in clone_hosts] == [0, 0]
+    cold, warm, storage, check = map(json.loads, output.splitlines())
+    for job in (cold, warm):
+        assert job["floor_ratio"] > 0 and job["report"]["read_count"] <= check["record_count"]
+        assert list(job["phases"]) == ["first_output", "alignment", "merge_and_upload"]
+    assert storage["output_bytes"] > 0 and check["record_count"] > 7900
