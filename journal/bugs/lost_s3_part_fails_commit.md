@@ -25,3 +25,13 @@ An earlier attempt kept only the requests and relied on ListParts. It repaired n
 
 Two further repairs were considered, and not built. A larger spool only moves the limit, and takes the space that the job's input streams need. Running the tasks again would serve an input that is a file,
 but the controller drops a task once it has written that task's output itself, and a loss that shows at the commit follows the end of the fork and of the wrapper. That is a second job, which `--detach` provides.
+
+**A later attempt.** A prototype called ListParts after each of the controller's writes, and wrote a missing part again while its bytes were in memory. The expected failure passed with it, but only because that
+test's proxy never stores the part. With a proxy that hid the part from the first completion on, the job still failed with "part 2 is missing". The prototype also costs a listing for each part, and needs
+`s3:ListMultipartUploadParts`. It was dropped. A fix must pass with both proxies.
+
+**Also open.** That attempt showed that `NoSuchUpload` at the completion fails an attached job even if it has all bytes: `OutputSink::CommitOutput` renews an upload only after status 409.
+`test_attached_job_survives_an_upload_that_ends_at_the_commit` shows it. The same renewal could serve, but by a reading of the code it needs two more changes:
+
+- The reply can also mean that an earlier completion took effect and a later job has replaced the object. So the object must still have its earlier ETag.
+- A server that ends all uploads also ends those of the index and the report, which are renewed only after status 409. The job would then publish an output without its index, where today it keeps the earlier one.
