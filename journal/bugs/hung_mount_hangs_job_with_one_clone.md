@@ -17,12 +17,6 @@ If that clone is the queue's only worker, the fork may grow by one, and the ordi
 
 **Cost.** A thread for each elastic clone, a frame type and two fields between daemons. While the file server or a served file's host is down, a job with one clone holds two hosts.
 
-**Limits.** The only two or more clones of a job that all have a hung mount still wait (`hung_mount_hangs_job_with_two_clones`, an expected failure). So does [the only clone of Python's `map`](hung_mount_hangs_python_map.md).
-These fixes were examined by reading, and not built:
-
-| Fix | Reason against it |
-|---|---|
-| A further clone once all have stalled | Every job would exceed `--clones` while a file server or a served file's host is down |
-| Dismiss one stalled clone, and replace it | Its successor can get the same host. A clone in an unkillable wait never exits, and so gets none |
+**Limits.** The fix was later extended to [several clones](hung_mount_hangs_job_with_two_clones.md). [The only clone of Python's `map`](hung_mount_hangs_python_map.md) still waits.
 
 **Test.** `test_only_clone_is_replaced_if_its_mount_hangs`, `GrowthTest.ExceedsItsMaximumByTheSuccessorOfAStalledClone`.
