@@ -51,7 +51,18 @@ absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
   const MountTable& mounts = image.file_roots->mount_watch->GetInitialMounts();
   source.AddMountListings(mounts);
   source.ReadAnswerLog(/*first_index=*/0);
-  source.ListDirectoryTrees(data_directories, mounts);
+  std::vector<std::string> tree_paths;
+  std::vector<std::string> directory_paths;
+  for (std::string path : data_directories) {
+    if (path.size() > 1 && path.ends_with('/')) {
+      path.pop_back();
+    } else {
+      tree_paths.push_back(path);
+    }
+    directory_paths.push_back(std::move(path));
+  }
+  source.ListDirectoryTrees(tree_paths, mounts);
+  source.ListWholeDirectories(directory_paths, mounts);
   // A pool on one machine never needs the walk.
   if (SystemFiles::GetInstance().IsInUse()) {
     proto::FileQuery query;

@@ -11,6 +11,7 @@
 namespace flockfork {
 
 // Returns a serialized proto::ImageFiles. Refuses an image whose mounts end with its process.
+// It has the names in each of `data_directories`, and below those without a trailing slash.
 absl::StatusOr<std::string> CaptureImageFiles(const ClusterContext& context,
                                               const CapturedImage& image,
                                               const std::vector<std::string>& data_directories);

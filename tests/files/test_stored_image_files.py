@@ -1,5 +1,6 @@
 """The served files of a detached parent."""
 
+import random
 import re
 import sys
 
@@ -225,3 +226,40 @@ print(open(path).read(), end="")"""
         view.run_script("rm other/c")
         gate_path.touch()
         assert read_output(long_job) == "stored\n"
+
+
+def test_first_job_of_star_in_large_directories_needs_no_origin_host(run_pool):
+    generator = random.Random(1)
+    bases = "".join(generator.choices("ACGT", k=20000))
+    with run_view_pool(run_pool, 4, settings={"files.origin_timeout_seconds": 5}) as view:
+        directory = view.shared_directory
+        (directory / "ref.fa").write_text(f">ref\n{bases}\n")
+        (directory / "reads.fq").write_text(f"@read\n{bases[1000:1100]}\n+\n{'I' * 100}\n")
+        # One INDEX answer holds neither large directory.
+        view.run_script(
+            f"""mkdir index results; STAR --runMode genomeGenerate --genomeDir index \\
+                --genomeFastaFiles {directory}/ref.fa --genomeSAindexNbases 5
+            rm -f Log.out; seq -f %0200g 1500 | xargs touch
+            cd results; seq -f %0200g 1500 | xargs touch"""
+        )
+        star = ["STAR", "--genomeDir", "index", "--outStd", "SAM", "--readFilesIn", "{}"]
+        options_by_name = {"default": [], "prefix": ["--outFileNamePrefix", "results/sample."]}
+        for name, options in options_by_name.items():
+            view.run_flockfork("serve", "--detach", name, "--", *star, *options)
+        view.pool.inject_fault("host0", "kill")
+        for name in options_by_name:
+            options = [f"--parent={name}", "--host=host2", "--clones=1", "--clone-hosts=host3"]
+            options += [f"--input={directory}/reads.fq", f"--file-prefix={directory}/{name}."]
+            command = [view.pool.flockfork_path, "map", *options, "--output=-"]
+            output = view.run_program(*command, host="host2").stdout
+            assert "\nread\t0\tref\t1001\t255\t100M\t" in output
+            assert len(list(directory.glob(f"{name}.*SJ.out.tab"))) == 1
+
+
+def test_large_directory_has_the_names_of_the_capture(run_pool):
+    with run_view_pool(run_pool, 4) as view:
+        view.run_script("seq -f %0200g 1500 | xargs touch; echo kept >kept")
+        view.run_program(*AS_USER, view.pool.flockfork_path, *SERVE)
+        view.run_script("echo later >created")
+        output = read_output(start_job(view, "kept", "created"))
+        assert output == "kept\nNo such file or directory\n"

@@ -19,6 +19,8 @@ constexpr size_t kMinRelayedBytes = size_t{32} << 10;
 
 constexpr Duration kPendingQueryTimeout = 30s;
 constexpr size_t kMaxTreeEntryCount = 4096;
+// By st_size, which is about 32 bytes for each name. The rest of the image's space is for files.
+constexpr uint64_t kMaxWholeDirectoryBytes = uint64_t{4} << 20;
 
 // What a shell, a dynamic linker or mkstemp(3) looks for. With these answers, a clone on a host
 // with the parent's packages can run programs after the loss of the parent's host.
@@ -101,6 +103,28 @@ void FileSource::ListDirectoryTrees(const std::vector<std::string>& paths,
       const absl::StatusOr<FileNode> node = LookUpName(resolve, directory, entry.name());
       if (node.ok() && node->error_number == 0) queue.push_back(*node);
     }
+  }
+}
+
+void FileSource::ListWholeDirectories(const std::vector<std::string>& paths,
+                                      const MountTable& mounts) {
+  const auto resolve = std::bind_front(&FileSource::ResolveAnswer, this);
+  absl::flat_hash_set<std::string> listed_paths;
+  uint64_t total_bytes = 0;
+  for (const std::string& path : paths) {
+    if (!path.starts_with('/') || !IsLocalDataMount(mounts.FindMount(path))) continue;
+    const absl::StatusOr<FileNode> directory = LookUpPath(resolve, path);
+    if (!directory.ok() || directory->error_number != 0 ||
+        !S_ISDIR(directory->attributes->mode()) || !listed_paths.insert(directory->path).second) {
+      continue;
+    }
+    const auto index = resolve(MakeQuery(proto::FileQuery::INDEX, *directory));
+    if (!index.ok() || (*index)->error_number() != EOVERFLOW ||
+        total_bytes + directory->GetSize() > kMaxWholeDirectoryBytes) {
+      continue;
+    }
+    const auto listing = resolve(MakeQuery(proto::FileQuery::LISTING, *directory));
+    if (listing.ok()) total_bytes += (*listing)->ByteSizeLong();
   }
 }
 

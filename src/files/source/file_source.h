@@ -22,6 +22,9 @@ class FileSource {
   // Fixes the names and versions below the canonical `paths` on local disks, breadth first and up
   // to a limit. An older file or a deletion leaves no timestamp that a later query could notice.
   void ListDirectoryTrees(const std::vector<std::string>& paths, const MountTable& mounts);
+  // Fixes all names of the directories at the canonical `paths` on local disks, also of those that
+  // exceed an INDEX, up to a total size.
+  void ListWholeDirectories(const std::vector<std::string>& paths, const MountTable& mounts);
 
   proto::FileReply AnswerQueries(const proto::FileRequest& request);
   // The log starts with what every clone needs to start and to run programs.

@@ -1,12 +1,36 @@
 #include "files/source/stored_files.h"
 
+#include <algorithm>
+#include <filesystem>
+
 namespace flockfork {
+
+// An INDEX gives the absent names of a small directory, and this those of a large one.
+bool StoredFiles::IsAbsentFromListing(const proto::FileQuery& query) const {
+  const std::filesystem::path path = query.path();
+  if (query.kind() != proto::FileQuery::ATTRIBUTES || !path.has_filename()) return false;
+  proto::FileQuery listing_query = query;
+  listing_query.set_kind(proto::FileQuery::LISTING);
+  listing_query.set_path(path.parent_path());
+  const auto entry = results_.find(listing_query.SerializeAsString());
+  if (entry == results_.end()) return false;
+  const proto::FileAnswer& listing = entry->second.result.answer();
+  return listing.is_exhaustive() &&
+         !std::ranges::binary_search(listing.entries(), path.filename().native(), {},
+                                     &proto::FileAnswer::Entry::name);
+}
 
 absl::StatusOr<proto::FileResult> StoredFiles::AnswerQuery(const proto::FileQuery& query) {
   {
     const absl::MutexLock lock(&mutex_);
     const auto entry = results_.find(query.SerializeAsString());
     if (entry != results_.end()) return entry->second.result;
+    if (IsAbsentFromListing(query)) {
+      proto::FileResult result;
+      *result.mutable_answer()->mutable_query() = query;
+      result.mutable_answer()->set_error_number(ENOENT);
+      return result;
+    }
   }
   FF_ASSIGN_OR_RETURN(proto::FileResult result, ask_origin_(query));
   *result.mutable_answer()->mutable_query() = query;
@@ -16,7 +40,7 @@ absl::StatusOr<proto::FileResult> StoredFiles::AnswerQuery(const proto::FileQuer
 
 bool StoredFiles::HasResult(const proto::FileQuery& query) const {
   const absl::MutexLock lock(&mutex_);
-  return results_.contains(query.SerializeAsString());
+  return results_.contains(query.SerializeAsString()) || IsAbsentFromListing(query);
 }
 
 bool StoredFiles::AddResult(const proto::FileResult& result, bool is_stored) {

@@ -38,6 +38,8 @@ class StoredFiles final : public FileOrigin {
   };
 
   bool AddResult(const proto::FileResult& result, bool is_stored);
+  bool IsAbsentFromListing(const proto::FileQuery& query) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const QueryFunction ask_origin_;
   const std::function<void()> on_addition_;

@@ -42,6 +42,7 @@ class SuspendedProgram : public JobParent, public std::enable_shared_from_this<S
 
   // Returns 0 before the fork point.
   pid_t GetParentPid() const { return state_.ReadValue(&State::parent_pid); }
+  std::time_t GetStartTime() const { return start_time_; }
   // Fails once the program can no longer be forked.
   absl::Status CheckParent() const;
 

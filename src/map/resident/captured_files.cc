@@ -5,6 +5,9 @@
 #include <deque>
 #include <set>
 
+#include "process/directory_entries.h"
+#include "process/directory_identity.h"
+#include "process/kernel_time.h"
 #include "process/mounts.h"
 #include "protocol/map/file_log_format.h"
 
@@ -15,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxEntryCount = 4096;  // Each costs a call to a file server.
 constexpr size_t kMaxSearchedNameCount = 1 << 16;
+constexpr size_t kMaxWrittenPathBytes = size_t{4} << 10;  // They are part of one admin request.
 
 std::vector<std::string> ListNames(const fs::path& path, size_t max_count) {
   const UniqueFd directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -81,6 +85,39 @@ std::vector<fs::path> ListDataPaths(const std::vector<std::string>& command,
   }
   paths.insert(paths.end(), directories.begin(), directories.end());
   paths.push_back(working_directory);
+  return paths;
+}
+
+std::vector<std::string> ListWrittenDirectories(const std::set<std::string>& written_paths,
+                                                std::time_t start_time) {
+  std::vector<std::string> paths;
+  size_t total_bytes = 0;
+  const auto add_path = [&](const fs::path& path) {
+    total_bytes += path.native().size();
+    if (total_bytes <= kMaxWrittenPathBytes) paths.push_back(path);
+  };
+  size_t subdirectory_count = 0;
+  std::set<fs::path> seen_paths;
+  for (const std::string& written_path : written_paths) {
+    const fs::path parent_path = fs::path(written_path).parent_path();
+    if (total_bytes > kMaxWrittenPathBytes || !seen_paths.insert(parent_path).second) continue;
+    std::error_code error;
+    const fs::path path = canonical(parent_path, error);
+    const UniqueFd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!directory.IsValid()) continue;
+    add_path(path);
+    size_t name_count = 0;
+    VisitDirectoryEntries(directory.Get(), [&](const DirectoryEntry& entry) {
+      const fs::path entry_path = path / entry.name;
+      if (entry.type == DT_DIR && !entry.IsDotEntry() && ++subdirectory_count <= kMaxEntryCount &&
+          !IsLinkOrMount(entry_path) &&
+          ReadDirectoryIdentity(AT_FDCWD, entry_path.c_str()).birth_time_ns >=
+              start_time * kNanosecondsPerSecond) {
+        add_path(entry_path);
+      }
+      return ++name_count < kMaxSearchedNameCount;
+    });
+  }
   return paths;
 }
 

@@ -3,6 +3,7 @@
 // and does not depend on a file server's clock.
 #pragma once
 
+#include <ctime>
 #include <filesystem>
 #include <set>
 #include <string>
@@ -19,6 +20,11 @@ std::set<std::string> ListCommandWords(const std::vector<std::string>& command);
 // directories, and last `working_directory`.
 std::vector<std::filesystem::path> ListDataPaths(const std::vector<std::string>& command,
                                                  const std::filesystem::path& working_directory);
+
+// Returns the canonical directories of `written_paths`, and their subdirectories
+// that have been created since `start_time`, up to a total length. Tasks create their files there.
+std::vector<std::string> ListWrittenDirectories(const std::set<std::string>& written_paths,
+                                                std::time_t start_time);
 
 // Adds the links on `paths`, and the files at and below them, breadth first and up to a limit.
 // Enters no other mount.

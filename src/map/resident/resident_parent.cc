@@ -61,7 +61,8 @@ absl::StatusOr<proto::ProgramDescription> DescribeResidentProgram(
 
 absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_id,
                           SuspendedProgram& suspended, proto::ProgramDescription program,
-                          StoredParent& stored, const std::stop_token& stop_token) {
+                          const LoadedFiles& loaded_files, StoredParent& stored,
+                          const std::stop_token& stop_token) {
   program.set_capture_time_ns(absl::GetCurrentTimeNanos());
   program.set_capture_boot_id(GetBootId());
   const auto data_paths = ListDataPaths(options.command, program.working_directory());
@@ -71,6 +72,11 @@ absl::Status StoreProgram(const ResidentParentOptions& options, uint64_t parent_
     if (std::error_code error; is_directory(path, error)) {
       store.add_data_directories(canonical(path, error));
     }
+  }
+  // The trailing slash requests only a directory's own names, and no walk below it.
+  for (const std::string& path :
+       ListWrittenDirectories(loaded_files.GetWrittenPaths(), suspended.GetStartTime())) {
+    store.add_data_directories(path + "/");
   }
   FF_ASSIGN_OR_RETURN(*store.mutable_capture_id(), suspended.CaptureProgram());
   store.set_command(FormatRecordedCommand(options.command));
@@ -154,7 +160,7 @@ class ResidentParent : public std::enable_shared_from_this<ResidentParent> {
     FF_ASSIGN_OR_RETURN(const auto description,
                         DescribeResidentProgram(options_, *program_, loaded_files_));
     FF_RETURN_IF_ERROR(StoreProgram(options_, listener_.GetParentId(), *program_, description,
-                                    stored, stop_token));
+                                    loaded_files_, stored, stop_token));
     is_stored_ = true;
     return absl::CancelledError("the resident parent has been detached");
   }
@@ -251,7 +257,8 @@ absl::StatusOr<std::shared_ptr<RemoteParent>> StoreProgramImage(
   const absl::StatusOr<proto::ProgramDescription> description =
       DescribeResidentProgram(options, *program, loaded_files);
   const auto store_program = [&] {
-    return StoreProgram(options, /*parent_id=*/0, *program, *description, parent->GetStoredParent(),
+    return StoreProgram(options, /*parent_id=*/0, *program, *description, loaded_files,
+                        parent->GetStoredParent(),
                         /*stop_token=*/{});
   };
   const absl::Status status = description.ok()

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Defect: the first host of a detached parent is lost before any task has read a local file, which the image therefore
-#   lacks. The job waits for files.origin_timeout_seconds, and fails.
+# Defect: the first host of a detached parent is lost before any task has read a local file, whose bytes the image
+#   therefore lacks. The job waits for files.origin_timeout_seconds, and fails.
 # Expected: a job survives the loss of any one host. In the control, the host stays up.
 # Symptom: only host0 has
 . "$(dirname "$0")/../setup.sh" --hosts 4 --host-directory local --set files.origin_timeout_seconds=2
