@@ -242,12 +242,16 @@ def test_first_job_of_star_in_large_directories_needs_no_origin_host(run_pool):
             rm -f Log.out; seq -f %0200g 1500 | xargs touch
             cd results; seq -f %0200g 1500 | xargs touch"""
         )
+        view.run_script("mkdir -p other/results")
         star = ["STAR", "--genomeDir", "index", "--outStd", "SAM", "--readFilesIn", "{}"]
         options_by_name = {"default": [], "prefix": ["--outFileNamePrefix", "results/sample."]}
         for name, options in options_by_name.items():
             view.run_flockfork("serve", "--detach", name, "--", *star, *options)
+        serve = [view.pool.flockfork_path, "serve", "--detach", "outside", "--", *star]
+        serve[serve.index("index")] = "."
+        view.run_program("env", "--chdir=index", *serve, "--outFileNamePrefix", "../other/results/")
         view.pool.inject_fault("host0", "kill")
-        for name in options_by_name:
+        for name in [*options_by_name, "outside"]:
             options = [f"--parent={name}", "--host=host2", "--clones=1", "--clone-hosts=host3"]
             options += [f"--input={directory}/reads.fq", f"--file-prefix={directory}/{name}."]
             command = [view.pool.flockfork_path, "map", *options, "--output=-"]
