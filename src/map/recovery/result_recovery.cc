@@ -44,6 +44,7 @@ void AddOutputFile(const proto::Destination& output, RecoveryPlan& plan) {
       path.parent_path() / absl::StrFormat(".flockfork-output-%016x", GenerateRandom<uint64_t>());
   std::string source_path = GetStagedDataPath(output);
   const std::string link_path = directory / path.filename();
+  ScheduleRecovery({.link_directory = directory});  // For a crash before the plan is complete.
   if (CreatePrivateDirectory(directory) && link(source_path.c_str(), link_path.c_str()) == 0) {
     SynchronizeDirectory(directory);
     SynchronizeDirectory(path.parent_path());
@@ -89,6 +90,7 @@ absl::Status ResultRecovery::PrepareRecovery(const std::vector<std::string>& lan
   if (is_stopped_) {
     lock.Release();
     plan.RemoveLinkDirectory();
+    CancelCleanup(kCleanupKey);
     return absl::CancelledError();
   }
   ScheduleRecovery(plan_.emplace(std::move(plan)));
