@@ -4,19 +4,22 @@ import os
 import re
 import shlex
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 TRANSFER_BYTES = 32 << 20
 TRANSFER_COUNT = 4  # At a time on each host.
 # The keys come from a pipe, which keeps them out of the command line.
 _CURL = """curl --silent --show-error --fail --aws-sigv4 "aws:amz:${AWS_REGION:-us-east-1}:s3" \
   --config <(echo "user = \\"$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY\\"") \
-  --header x-amz-content-sha256:UNSIGNED-PAYLOAD"""
+  --header x-amz-content-sha256:UNSIGNED-PAYLOAD \
+  ${STORAGE_ADDRESS:+--connect-to "::$STORAGE_ADDRESS:"}"""
 
 
 def run_script(script: str, input_bytes: bytes = b"") -> bytes:
@@ -29,6 +32,13 @@ class PlainStorage:
 
     def is_s3(self) -> bool:
         return self.prefix.startswith("s3://")
+
+    def select_address(self, host_index: int) -> None:
+        """Spreads the hosts over the endpoint's addresses. curl would use the first on each."""
+        if self.is_s3():
+            endpoint_name = urlsplit(os.environ["AWS_ENDPOINT_URL"]).hostname or ""
+            addresses = sorted(socket.gethostbyname_ex(endpoint_name)[2])
+            os.environ["STORAGE_ADDRESS"] = addresses[host_index % len(addresses)]
 
     def get_name(self, file_name: str) -> str:
         """Returns the value for --input or --output."""
@@ -99,6 +109,7 @@ class PlainStorage:
         reads = [(name, part) for name, size in input_sizes.items() for part in list_ranges(size)]
         writes = {f"floor-{part.start}": len(part) for part in list_ranges(output_bytes)}
         data = os.urandom(TRANSFER_BYTES)
+        self.select_address(host_index)
         start_time = time.monotonic()
         with (
             ThreadPoolExecutor(TRANSFER_COUNT) as reader,

@@ -29,6 +29,7 @@ def run_clone_host(
     exchange: Exchange, hosts: list[str], host: str, minimap2_command: list[str], read_count: int
 ) -> None:
     storage, host_index = exchange.storage, hosts.index(host)
+    storage.select_address(host_index)
 
     def publish_result(step: str, result: object) -> None:
         exchange.publish_value(f"{step}.{host}", result)
