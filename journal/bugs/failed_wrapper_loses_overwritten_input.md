@@ -8,7 +8,7 @@ The remainder of [the restoration of deleted inputs](failed_job_deletes_input.md
 
 **Fix.** Before the script continues, the results are complete. `ResultRecovery` records each input's version then. A job that fails discards its results only if it has verified
 all versions, after it has killed the script. Otherwise they become `NAME.failed`. A BAM or CRAM file gets its end marker early, and later bytes overwrite that.
-A hard link outside the staging directory keeps an output file from the pool's cleanup after the loss of the host. An object is uploaded again from the sources that repair lost parts.
+A hard link outside the staging directory keeps an output file from the pool's cleanup after the loss of the host. At first that link always stayed, and two older fault tests found it as a leftover. Now the inputs' versions lie beside it, and the pool deletes it if they still hold. An object is uploaded again from the sources that repair lost parts.
 
 | Rejected | Why |
 |---|---|
@@ -29,4 +29,5 @@ A hard link outside the staging directory keeps an output file from the pool's c
 | The script never reaches a fork point | Keep its captured standard output. That is limited in size, so a large output would still be lost |
 | An output in S3 after SIGKILL or the loss of the host, or beyond the 2 GiB that `map` keeps of its own writes | Complete the upload under a temporary key before the script continues, and publish it by a copy on the server. That copies each such output |
 | Merged and collected files after the loss of the host | Record in the job that its script has continued, so that the pool's cleanup keeps them |
+| The host is cut off and has lost its lock, and its script changes the input after the pool's check | Keep the staging file open, and copy it back |
 | An orphan in another process group changes the input after the check | End the command through a cgroup or a PID namespace |

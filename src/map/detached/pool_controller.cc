@@ -18,6 +18,7 @@
 #include "map/job/file_options.h"
 #include "map/job/job_report.h"
 #include "map/record/store_outage.h"
+#include "map/recovery/result_recovery.h"
 #include "map/resident/remote_parent.h"
 #include "output/cleanup_process.h"
 #include "output/output_path.h"
@@ -232,6 +233,8 @@ absl::StatusOr<JobSummary::State> ResolveAttachedJob(const proto::ControllerOrde
       std::ranges::any_of(artifacts.temporary_paths(), has_file)) {
     return JobSummary::UNKNOWN;
   }
+  // After `flockfork kill`, the script can still change the input, and `map` deletes the link.
+  if (is_lost || record.has_submitter_ended()) DeleteUnneededLink(destination, is_published);
   FF_RETURN_IF_ERROR(FinishPublication(order, recorder, is_published, {}));
   if (is_published) return JobSummary::SUCCEEDED;
   FF_RETURN_IF_ERROR(DeleteCollectedFiles(artifacts));

@@ -1,12 +1,13 @@
 #include "map/recovery/result_recovery.h"
 
+#include <absl/strings/strip.h>
 #include <unistd.h>
 
 #include <future>
 #include <iostream>
 #include <thread>
 
-#include "base/random.h"
+#include "base/text_file.h"
 #include "base/time.h"
 #include "output/cleanup_process.h"
 #include "output/file_identity.h"
@@ -22,38 +23,55 @@ namespace fs = std::filesystem;
 
 // The cleanup process runs its actions in the order of their keys. This one precedes all others.
 constexpr char kCleanupKey[] = "!!recovery";
+constexpr char kPlanFileName[] = ".flockfork-plan";
 // An input counts as changed afterwards, so that a hung mount or server does not delay the exit.
 constexpr Duration kFileCheckTimeout = 3s;
 constexpr Duration kUrlCheckTimeout = 15s;
 
+bool MayInputHaveChanged(const RecoveryPlan& plan) {
+  return plan.has_url_input || !plan.FindChangedFile().empty();
+}
+
 void RecoverAbandonedResults(const std::string& serialized_plan) {
   const RecoveryPlan plan = RecoveryPlan::ParsePlan(serialized_plan);
-  const bool may_have_changed = plan.has_url_input || !plan.FindChangedFile().empty();
-  if (!may_have_changed || plan.KeepResults()) plan.RemoveLinkDirectory();
+  if (!MayInputHaveChanged(plan) || plan.KeepResults()) plan.RemoveLinkDirectory();
 }
 
 void ScheduleRecovery(const RecoveryPlan& plan) {
   ScheduleCleanupCall(kCleanupKey, RecoverAbandonedResults, plan.SerializePlan());
 }
 
-// The pool deletes the staging directory if this host is lost, but not the link's directory.
-// Without hard links, the staging file itself is the source.
+fs::path GetLinkDirectory(const proto::Destination& output) {
+  const fs::path staging_path = output.shared_file().staging_directory().path();
+  const std::string staging_name = staging_path.filename();
+  return staging_path.parent_path() /
+         absl::StrCat(".flockfork-output-", absl::StripPrefix(staging_name, kTemporaryNamePrefix));
+}
+
+fs::path GetLinkPath(const proto::Destination& output) {
+  return GetLinkDirectory(output) / fs::path(output.shared_file().real_path()).filename();
+}
+
+// The pool always deletes the staging directory if this host is lost, but the link's directory only
+// after it has checked the plan there. Without hard links, the staging file itself is the source.
 void AddOutputFile(const proto::Destination& output, RecoveryPlan& plan) {
-  const fs::path path = output.shared_file().real_path();
-  const fs::path directory =
-      path.parent_path() / absl::StrFormat(".flockfork-output-%016x", GenerateRandom<uint64_t>());
-  std::string source_path = GetStagedDataPath(output);
-  const std::string link_path = directory / path.filename();
-  ScheduleRecovery({.link_directory = directory});  // For a crash before the plan is complete.
-  if (CreatePrivateDirectory(directory) && link(source_path.c_str(), link_path.c_str()) == 0) {
+  const fs::path directory = GetLinkDirectory(output);
+  const std::string staged_path = GetStagedDataPath(output);
+  const std::string link_path = GetLinkPath(output);
+  plan.link_directory = directory;
+  plan.results.push_back(
+      {link_path, output.shared_file().real_path(), ReadFileIdentity(staged_path).first});
+  ScheduleRecovery({.link_directory = directory});
+  if (CreatePrivateDirectory(directory) &&
+      WriteTextFile(directory / kPlanFileName, plan.SerializePlan()).ok() &&
+      link(staged_path.c_str(), link_path.c_str()) == 0) {
     SynchronizeDirectory(directory);
-    SynchronizeDirectory(path.parent_path());
-    plan.link_directory = directory;
-    source_path = link_path;
-  } else {
-    rmdir(directory.c_str());
+    SynchronizeDirectory(directory.parent_path());
+    return;
   }
-  plan.results.push_back({source_path, path, ReadFileIdentity(source_path).first});
+  plan.RemoveLinkDirectory();
+  plan.link_directory.clear();
+  plan.results.back().source_path = staged_path;
 }
 
 bool IsUrlUnchanged(const std::string& url, const std::optional<std::string>& version,
@@ -65,6 +83,17 @@ bool IsUrlUnchanged(const std::string& url, const std::optional<std::string>& ve
 }
 
 }  // namespace
+
+void DeleteUnneededLink(const proto::Destination& output, bool is_published) {
+  const fs::path directory = GetLinkDirectory(output);
+  // The plan has no results if a power cut has truncated its file.
+  const RecoveryPlan plan =
+      RecoveryPlan::ParsePlan(ReadTextFile(directory / kPlanFileName).value_or(""));
+  if (is_published || absl::IsNotFound(ReadCurrentStatus(GetLinkPath(output)).status()) ||
+      (!plan.results.empty() && !MayInputHaveChanged(plan))) {
+    RecoveryPlan{.link_directory = directory}.RemoveLinkDirectory();
+  }
+}
 
 absl::Status ResultRecovery::PrepareRecovery(const std::vector<std::string>& lane_paths,
                                              JobStorage& storage, const proto::Destination& output,
@@ -90,7 +119,6 @@ absl::Status ResultRecovery::PrepareRecovery(const std::vector<std::string>& lan
   if (is_stopped_) {
     lock.Release();
     plan.RemoveLinkDirectory();
-    CancelCleanup(kCleanupKey);
     return absl::CancelledError();
   }
   ScheduleRecovery(plan_.emplace(std::move(plan)));

@@ -10,6 +10,10 @@
 
 namespace flockfork {
 
+// For the pool's cleanup after a lost `map`, whose `output` is a shared file. Deletes the hard link
+// that ResultRecovery has made, unless it is unpublished and an input may have changed.
+void DeleteUnneededLink(const proto::Destination& output, bool is_published);
+
 // A wrapper script continues before the commit, and can overwrite or delete the input. If the job
 // then fails, this keeps its results as NAME.failed, unless every input is known to be unchanged.
 // Thread-safe.
