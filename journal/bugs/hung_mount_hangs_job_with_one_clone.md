@@ -17,6 +17,15 @@ If that clone is the queue's only worker, the fork may grow by one, and the ordi
 
 **Cost.** A thread for each elastic clone, a frame type and two fields between daemons. While the file server or a served file's host is down, a job with one clone holds two hosts.
 
-**Limits.** The fix was later extended to [several clones](hung_mount_hangs_job_with_two_clones.md). [The only clone of Python's `map`](hung_mount_hangs_python_map.md) still waits.
+**Limits.** The only two or more clones of a job that all have a hung mount still wait (`hung_mount_hangs_job_with_two_clones`, an expected failure). So does [the only clone of Python's `map`](hung_mount_hangs_python_map.md).
+These fixes were examined by reading, and not built:
+
+| Fix | Reason against it |
+|---|---|
+| A further clone once all have stalled | Every job would exceed `--clones` while a file server or a served file's host is down |
+| Dismiss one stalled clone, and replace it | Its successor can get the same host. A clone in an unkillable wait never exits, and so gets none |
 
 **Test.** `test_only_clone_is_replaced_if_its_mount_hangs`, `GrowthTest.ExceedsItsMaximumByTheSuccessorOfAStalledClone`.
+
+The first was later built in `c64cd608`, and ended that hang in 14 s. It was reverted: it weakens the guarantee that at most `clone_count` clones run, and a job still hung if the further clone's host had the
+hung mount too. The second is left to try. The queue would have to name the stalled hosts to the coordinator, which would exclude them from the placement and stop counting their clones.

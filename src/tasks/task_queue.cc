@@ -313,7 +313,11 @@ void TaskQueue::HandleFrame(WorkerId worker_id, const FrameHeader& header,
   if (header.type == FrameType::kStall && HasSingleRuns()) {
     EndStalledRun(worker_id, header.task_id, /*has_own_process=*/header.value == 1);
   }
-  if (header.type == FrameType::kStall && CanReplaceWorkers()) RecordStall(worker_id);
+  // With several workers, the others repeat the runs of a stalled one.
+  if (header.type == FrameType::kStall && workers_.size() == 1 && CanReplaceWorkers()) {
+    stalled_clone_id_ = workers_.at(worker_id).hello.clone_id;
+    needs_successor_ = true;
+  }
   if (header.type != FrameType::kOutput && header.type != FrameType::kFailure) return;
 
   workers_.at(worker_id).aborted_task_ids.erase(header.task_id);
@@ -363,37 +367,17 @@ bool TaskQueue::CanReplaceWorkers() const {
          (flags_ & FF_TASK_QUEUE_KEEP_IDLE_CLONES) == 0;
 }
 
-// A worker that has not stalled repeats the runs of the others, so no successor is needed then.
-void TaskQueue::RecordStall(WorkerId worker_id) {
-  stalled_worker_ids_.insert(worker_id);
-  bool has_recorded_clone = false;
-  for (const auto& [other_id, other] : workers_) {
-    if (!stalled_worker_ids_.contains(other_id)) return;
-    has_recorded_clone |= stalled_clone_ids_.contains(other.hello.clone_id);
-  }
-  needs_successor_ = true;
-  // A successor that stalls too is not recorded, so that its output still dismisses a clone.
-  if (has_recorded_clone) return;
-  stalled_clone_ids_.clear();
-  for (const auto& [other_id, other] : workers_) stalled_clone_ids_.insert(other.hello.clone_id);
-}
-
-// Only a successor's output shows that the file server itself does not hang. One dismissal returns
-// the fork to its maximum. The IDs outlast the stall, because the successor may be starting.
+// Only another clone's output shows that the file server itself does not hang. The ID outlasts the
+// stall, because the successor may already be starting.
 void TaskQueue::DismissStalledClone(uint32_t clone_id) {
   needs_successor_ = false;
-  stalled_worker_ids_.clear();
-  if (stalled_clone_ids_.empty() || stalled_clone_ids_.contains(clone_id) || !CanReplaceWorkers()) {
-    return;
-  }
-  for (const auto& [worker_id, worker] : workers_) {
-    if (!stalled_clone_ids_.contains(worker.hello.clone_id) || HasSeveralStreams(worker.hello)) {
-      continue;
-    }
-    stalled_clone_ids_.clear();
-    dismissed_clone_ids_.insert(worker.hello.clone_id);
-    return DismissWorker(worker_id, /*has_succeeded=*/true);
-  }
+  if (stalled_clone_id_.value_or(clone_id) == clone_id || !CanReplaceWorkers()) return;
+  const auto stalled = std::ranges::find_if(workers_, [id = *stalled_clone_id_](const auto& entry) {
+    return entry.second.hello.clone_id == id;
+  });
+  if (stalled == workers_.end() || HasSeveralStreams(stalled->second.hello)) return;
+  dismissed_clone_ids_.insert(*std::exchange(stalled_clone_id_, std::nullopt));
+  DismissWorker(stalled->first, /*has_succeeded=*/true);
 }
 
 void TaskQueue::FinishTask(WorkerId worker_id, const FrameHeader& header,

@@ -99,7 +99,6 @@ class TaskQueue : private TaskScheduler::Listener {
   void EndStalledRun(WorkerId worker_id, uint64_t task_id, bool has_own_process)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool CanReplaceWorkers() const ABSL_SHARED_LOCKS_REQUIRED(mutex_);
-  void RecordStall(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // `clone_id` has finished a task.
   void DismissStalledClone(uint32_t clone_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RemoveWorker(WorkerId worker_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -150,11 +149,9 @@ class TaskQueue : private TaskScheduler::Listener {
   TimePoint contention_expiry_time_ ABSL_GUARDED_BY(mutex_);
   std::set<uint32_t> dismissed_clone_ids_ ABSL_GUARDED_BY(mutex_);
   bool can_replace_clones_ ABSL_GUARDED_BY(mutex_) = false;  // As in ReadTaskDemandRequest.
-  // The workers that have reported a stall since the last output.
-  std::set<WorkerId> stalled_worker_ids_ ABSL_GUARDED_BY(mutex_);
-  // The clones of the workers when all of them had stalled, until one of these is dismissed.
-  std::set<uint32_t> stalled_clone_ids_ ABSL_GUARDED_BY(mutex_);
-  bool needs_successor_ ABSL_GUARDED_BY(mutex_) = false;  // No task has finished since all stalled.
+  // The clone that has stalled while it was the only worker, until it is dismissed.
+  std::optional<uint32_t> stalled_clone_id_ ABSL_GUARDED_BY(mutex_);
+  bool needs_successor_ ABSL_GUARDED_BY(mutex_) = false;  // No task has finished since its stall.
   std::set<uint64_t> stalled_task_ids_ ABSL_GUARDED_BY(mutex_);  // Those of EndStalledRun.
   bool retains_workers_ ABSL_GUARDED_BY(mutex_);
   bool awaits_confirmation_ ABSL_GUARDED_BY(mutex_) = RequiresConfirmation();

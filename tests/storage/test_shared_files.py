@@ -93,29 +93,6 @@ def test_only_clone_is_replaced_if_its_mount_hangs(volume):
     assert [clone["host"] for clone in clones] == ["host2", "host1"]
 
 
-def test_job_gets_a_further_clone_if_the_mounts_of_all_clones_hang(volume):
-    pool = volume.network.pool
-    for host in ("host1", "host2"):
-        volume.processes[host].send_signal(signal.SIGSTOP)
-    earlier_fork_count = len(pool.read_json("forks"))
-
-    def list_clone_hosts():
-        forks = pool.read_json("forks")[earlier_fork_count:]
-        details = [pool.read_json("inspect", fork["fork_id"]) for fork in forks]
-        return sorted(clone["host"] for fork in details for clone in fork["members"])
-
-    pool.run_command("drain", "host3", "--no-wait")
-    with ThreadPoolExecutor() as executor:
-        try:
-            options = ("--clones=2", "--clone-hosts=host1,host2,host3")
-            result = executor.submit(run_on_volume, volume, *options)
-            wait_until(lambda: list_clone_hosts() == ["host1", "host2"])
-        finally:
-            pool.run_command("drain", "host3", "--cancel")
-    assert_volume_has_output(volume, result.result())
-    assert list_clone_hosts() == ["host1", "host2", "host3"]
-
-
 def test_only_auto_runs_on_hosts_without_the_mount(volume):
     options = ("--clones=1", "--clone-hosts=host3")
     result = run_on_volume(volume, *options, "--data-path=direct")

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Defect: the tasks of a job open a file on a mount that hangs on the hosts of its only clone and of the further clone that it gets. The job waits forever beside an idle host.
-# Expected: hung mounts only delay the job. CONTROL=1 passes --clones 2, so that the further clone is the third.
+# Defect: the tasks of a job open a file on a mount that hangs on the hosts of both of its clones. The job waits forever beside an idle host.
+# Expected: hung mounts only delay the job. CONTROL=1 gives it a third clone.
 # Symptom: status of map: expected 0, actual 143
 . "$(dirname "$0")/../setup.sh" --hosts 4
 cat >program.py <<'PYTHON'
@@ -20,7 +20,7 @@ HEALTHY_ADDRESS=$(flockfork hosts | awk '$1 == "host3" {print $5}')
 export HEALTHY_ADDRESS
 has_two_clones() { [ "$(flockfork hosts | awk '$3 == 1' | wc -l)" = 2 ]; }
 flockfork drain host3 --no-wait || exit 2
-flockfork map --clones $((1 + ${CONTROL:-0})) --input input.fa --output output.fa -- /usr/bin/python3 program.py {} &
+flockfork map --clones $((2 + ${CONTROL:-0})) --input input.fa --output output.fa -- /usr/bin/python3 program.py {} &
 map_pid=$!
 has_ended() { ! kill -0 "$map_pid" 2>/dev/null; }
 wait_until 120 has_two_clones || fail_setup "the job has no second clone"
