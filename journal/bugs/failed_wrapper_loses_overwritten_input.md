@@ -8,7 +8,7 @@ The remainder of [the restoration of deleted inputs](failed_job_deletes_input.md
 
 **Fix.** Before the script continues, the results are complete. `ResultRecovery` records each input's version then. A job that fails discards its results only if it has verified
 all versions, after it has killed the script. Otherwise they become `NAME.failed`. A BAM or CRAM file gets its end marker early, and later bytes overwrite that.
-A hard link outside the staging directory keeps an output file from the pool's cleanup after the loss of the host. At first that link always stayed, and two older fault tests found it as a leftover. Now the inputs' versions lie beside it, and the pool deletes it if they still hold. An object is uploaded again from the sources that repair lost parts.
+A hard link outside the staging directory keeps an output file from the pool's cleanup after the loss of the host. At first that link always stayed, and two older fault tests found it as a leftover. Now the inputs' versions lie beside it, and the pool deletes it if they still hold. A reviewer (a model) found that a file of zeros, as after a power cut, passed for a list without inputs; `result_recovery_test.cc` covers that. An object is uploaded again from the sources that repair lost parts.
 
 | Rejected | Why |
 |---|---|

@@ -86,11 +86,11 @@ bool IsUrlUnchanged(const std::string& url, const std::optional<std::string>& ve
 
 void DeleteUnneededLink(const proto::Destination& output, bool is_published) {
   const fs::path directory = GetLinkDirectory(output);
-  // The plan has no results if a power cut has truncated its file.
+  // After a power cut the file can be empty or hold zeros, and then names no link_directory.
   const RecoveryPlan plan =
       RecoveryPlan::ParsePlan(ReadTextFile(directory / kPlanFileName).value_or(""));
   if (is_published || absl::IsNotFound(ReadCurrentStatus(GetLinkPath(output)).status()) ||
-      (!plan.results.empty() && !MayInputHaveChanged(plan))) {
+      (plan.link_directory == directory && !MayInputHaveChanged(plan))) {
     RecoveryPlan{.link_directory = directory}.RemoveLinkDirectory();
   }
 }
