@@ -53,7 +53,7 @@ class SegmentCache {
 
  private:
   struct Segment {
-    absl::Mutex mutex;                    // Guards the segment's huge page in `memory_`.
+    absl::Mutex mutex;  // Guards no data member, but the segment's huge page in `memory_`.
     std::atomic<bool> is_loaded = false;  // Changes only under `mutex`.
     // These two are cleared when the last transfer ends.
     std::atomic<bool> was_visited = false;
