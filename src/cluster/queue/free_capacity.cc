@@ -10,10 +10,6 @@
 namespace flockfork {
 namespace {
 
-// A host refuses starts until an ended clone has released its resources, which must not end a hold.
-// The delays of these retries add up to 2.5 s. A host that still refuses keeps no other one idle.
-constexpr uint32_t kMaxFailedStartsForHold = 8;
-
 void KeepLeastLoadedHosts(std::vector<Candidate>& candidates, size_t max_count) {
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return std::tuple(candidate.is_full, candidate.clone_count,

@@ -13,6 +13,10 @@
 
 namespace flockfork {
 
+// A host refuses starts until an ended clone has released its resources, which must not end a hold.
+// The delays of these retries add up to 2.5 s. A host that still refuses keeps no other one idle.
+inline constexpr uint32_t kMaxFailedStartsForHold = 8;
+
 // What one unfinished fork occupies.
 struct ForkOccupancy {
   uint32_t owner_uid = 0;

@@ -107,6 +107,16 @@ class Evaluation {
     return !contender.fork.is_preemptible && HasReachedBypassLimit(contender);
   }
 
+  // A host refuses a start until an ended clone has released its cores. Without a hold until the
+  // retry, a job of a lower priority would take that host.
+  static bool AwaitsRetry(const Contender& contender) {
+    const QueueRequest& request = contender.request;
+    return contender.fork.is_preemptible && request.failed_start_count <= kMaxFailedStartsForHold &&
+           std::ranges::any_of(request.refusing_hosts, [&](const std::string& name) {
+             return request.placement.excluded_hosts.contains(name);
+           });
+  }
+
   // Without the penalty for a cold host, users with equal shares would exchange hosts, and so
   // images, whenever a clone exits.
   Rank RankUser(const User& user) {
@@ -193,7 +203,7 @@ class Evaluation {
     if (free_count < host_count && !PreemptHosts(contender, host_count - free_count)) {
       core_counts_[contender.fork.owner_uid] -= free_core_count;
       if (is_first_grant && !contender.fork.is_committed &&
-          contender.bypass_counts.as_oldest_of_group >= host_count) {
+          (contender.bypass_counts.as_oldest_of_group >= host_count || AwaitsRetry(contender))) {
         contender.exceeds_pool = !capacity_.HoldHostsForRequest(
             request, contender.elapsed_delay_count, IsOverdue(contender));
       }

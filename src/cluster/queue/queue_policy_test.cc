@@ -587,6 +587,19 @@ TEST(QueuePolicyTest, HoldOutlastsTemporaryRefusalsOnly) {
   EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint(3s)).contains(1));
 }
 
+TEST(QueuePolicyTest, JobKeepsItsRankThroughTemporaryRefusalsOnly) {
+  SimulatedPool pool(1);
+  const QueueRequest& normal = pool.requests[pool.SubmitJob(MakeMapJob(0, 1))];
+  QueueRequest& high = pool.requests[pool.SubmitJob(MakeMapJob(0, 1, /*priority=*/1))];
+  const std::vector<WaitingRequest> requests = {{&normal}, {&high}};
+  high.refusing_hosts = {"0"};
+  high.placement.excluded_hosts = {"0"};
+  for (high.failed_start_count = 1; high.failed_start_count <= 8; ++high.failed_start_count) {
+    EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).empty());
+  }
+  EXPECT_TRUE(pool.policy.GrantHosts(pool.hosts, pool.forks, requests, TimePoint()).contains(0));
+}
+
 TEST(QueuePolicyTest, OverdueForkIsNotBypassedOnAHostThatItDoesNotPrefer) {
   SimulatedPool pool(2);
   for (proto::HostRecord& host : pool.hosts) host.set_max_clone_count(2);
