@@ -93,9 +93,10 @@ void FinishAndCheckJob(SimulatedPool& pool) {
   ASSERT_TRUE(pool.restart_count == 0 || !pool.is_deterministic);
 }
 
-void CheckFaultHistories(void (*draw_job)(SimulatedPool&), uint32_t history_count) {
+// The histories of a seed differ between compilers, and so does their number of restarts.
+void CheckFaultHistories(void (*draw_job)(SimulatedPool&), size_t min_restart_count) {
   size_t restart_count = 0;
-  for (uint32_t seed = 0; seed < history_count; ++seed) {
+  for (uint32_t seed = 0; seed < kHistoryCount; ++seed) {
     SimulatedPool pool(seed);
     draw_job(pool);
     pool.StartController();
@@ -113,15 +114,15 @@ void CheckFaultHistories(void (*draw_job)(SimulatedPool&), uint32_t history_coun
     ASSERT_EQ(progress.finished_decision_count, progress.decision_count) << "seed=" << seed;
     restart_count += pool.restart_count;
   }
-  EXPECT_GT(restart_count, history_count / 100);
+  EXPECT_GT(restart_count, min_restart_count);
 }
 
 TEST(OutputHistoryTest, OutputIsExactAfterAnyFaultsAndCrashes) {
-  CheckFaultHistories(DrawJob, kHistoryCount);
+  CheckFaultHistories(DrawJob, kHistoryCount / 100);
 }
 
 TEST(OutputHistoryTest, DuplicatesAndTheirCountAreExactAfterAnyFaultsAndCrashes) {
-  CheckFaultHistories(DrawMarkingJob, kHistoryCount / 4);
+  CheckFaultHistories(DrawMarkingJob, kHistoryCount / 200);
 }
 
 void RunWithTakeovers(SimulatedPool& pool) {
