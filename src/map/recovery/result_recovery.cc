@@ -86,11 +86,13 @@ bool IsUrlUnchanged(const std::string& url, const std::optional<std::string>& ve
 
 void DeleteUnneededLink(const proto::Destination& output, bool is_published) {
   const fs::path directory = GetLinkDirectory(output);
-  // After a power cut the file can be empty or hold zeros, and then names no link_directory.
   const RecoveryPlan plan =
       RecoveryPlan::ParsePlan(ReadTextFile(directory / kPlanFileName).value_or(""));
+  // A power cut can truncate the file or leave zeros in it. The output is the plan's last entry.
+  const bool is_plan_complete =
+      !plan.results.empty() && plan.results.back().source_path == GetLinkPath(output);
   if (is_published || absl::IsNotFound(ReadCurrentStatus(GetLinkPath(output)).status()) ||
-      (plan.link_directory == directory && !MayInputHaveChanged(plan))) {
+      (is_plan_complete && !MayInputHaveChanged(plan))) {
     RecoveryPlan{.link_directory = directory}.RemoveLinkDirectory();
   }
 }

@@ -53,5 +53,10 @@ TEST_F(UnneededLinkTest, KeepsLinkIfPowerCutHasLeftZerosOrNothingOfPlan) {
   }
 }
 
+TEST_F(UnneededLinkTest, KeepsLinkIfPlanEndsBeforeItsInputs) {
+  resize_file(plan_path_, link_directory_.native().size() + 1);
+  EXPECT_TRUE(IsLinkKept(/*is_published=*/false));
+}
+
 }  // namespace
 }  // namespace flockfork
