@@ -106,13 +106,7 @@ absl::StatusOr<bool> FenceOutput(const proto::ControllerOrder& order, JobRecorde
   } else {
     FF_ASSIGN_OR_RETURN(is_published, FenceDestination(destination, access));
   }
-  const absl::Status status = FinishPublication(order, recorder, is_published, access);
-  if (is_published && !order.record().has_ending_state() &&
-      (absl::IsAborted(status) || absl::IsDataLoss(status))) {
-    FF_RETURN_IF_ERROR(FinishPublication(order, recorder, /*is_published=*/false, access));
-    return false;
-  }
-  FF_RETURN_IF_ERROR(status);
+  FF_RETURN_IF_ERROR(FinishPublication(order, recorder, is_published, access));
   return is_published;
 }
 

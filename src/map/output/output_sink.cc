@@ -76,11 +76,6 @@ absl::StatusOr<proto::PartReceipt> OutputSink::WriteOwnPart(const proto::Destina
     running_upload_count_ += added_count;
   }
   auto receipt = WritePart(destination, part_index, offset, bytes, GetAccess());
-  if (receipt.ok() && destination.has_s3_upload()) {
-    std::vector<proto::PartReceipt> parts = {*receipt};
-    const auto load_part = [bytes](uint32_t /*part_index*/) { return std::string(bytes); };
-    if (RepairParts(destination, parts, load_part, GetAccess()).ok()) receipt = parts.front();
-  }
   const absl::MutexLock lock(&mutex_);
   running_upload_count_ -= added_count;
   write_finished_.NotifyAll();

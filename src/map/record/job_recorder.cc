@@ -279,7 +279,6 @@ void JobRecorder::RecordFence() {
     artifacts.clear_temporary_paths();
     artifacts.clear_staged_files();
     artifacts.clear_is_committing();
-    artifacts.clear_is_published();
     artifacts.clear_may_commit();
   });
 }
